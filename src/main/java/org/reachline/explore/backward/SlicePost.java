@@ -42,6 +42,9 @@ final class SlicePost implements Post {
     private final MemoryAccount memory;
     private final BatchPost batches;
     private final int[] naming;
+
+/** The size at which a batch is full. */
+private final int fullBytes;
     private final List<Queue<Waiting>> boxes = new ArrayList<>();
     private final Queue<Waiting> outgoing = new ArrayDeque<>();
 
@@ -62,8 +65,8 @@ final class SlicePost implements Post {
         this.stored = stored;
         this.workers = workers;
         this.memory = memory;
-        int looseBytes = Math.clamp(stored.memoryBytes() / MEMORY_PER_LOOSE_BYTE, 1, batchBytes);
-        batches = new BatchPost(graph.sets(), stored.self(), looseBytes, memory);
+        fullBytes = Math.clamp(stored.memoryBytes() / MEMORY_PER_LOOSE_BYTE, 1, batchBytes);
+        batches = new BatchPost(graph.sets(), stored.self(), fullBytes, memory);
         naming = new int[BackwardMail.namingInts(graph.codec().words())];
         tree = stored.tree();
         slices = stored.slices().size();
@@ -173,10 +176,15 @@ final class SlicePost implements Post {
         return !box(slice + 1).isEmpty();
     }
 
-    /** Gives a slice the letters of its oldest batch. */
+    /** Gives a slice the letters of its oldest batches, until those add up to a full one. Most have only the few letters of one turn. */
     void deliver(int slice, Receiver receiver) {
-        batches.absorb(takeFrom(box(slice + 1)), receiver);
+        for (int bytes = 0; bytes < fullBytes && hasMailFor(slice); ) {
+            byte[] batch = takeFrom(box(slice + 1));
+            bytes += batch.length;
+            batches.absorb(batch, receiver);
+        }
     }
+
 
     /** Sorts a batch of box 0 into those of the slices, and returns false if there was none. All slices have been divided. */
     boolean sortSome() {

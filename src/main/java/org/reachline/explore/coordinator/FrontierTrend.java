@@ -11,7 +11,11 @@ final class FrontierTrend {
     /** The width at its last halving, or the greatest width while it has at least half of that. */
     private long level;
 
-    private long halvedNanos;
+    /** The greatest width at the last time that it had doubled. */
+private long doubledWidth;
+
+private boolean justDoubled;
+private long halvedNanos;
     private long nowNanos;
 
     FrontierTrend(long startNanos) {
@@ -21,6 +25,8 @@ final class FrontierTrend {
     void observe(long width, long nanos) {
         nowNanos = nanos;
         widest = Math.max(widest, width);
+justDoubled = width == 0 ? widest == 0 : width >= 2 * doubledWidth;
+doubledWidth = justDoubled ? width : doubledWidth;
         if (2 * width >= widest) {
             level = widest;
         } else if (2 * width < level) {
@@ -29,7 +35,10 @@ final class FrontierTrend {
         }
     }
 
-    /** Whether it has under half of its greatest width, and has lately halved. */
+    /** Whether the last observation was the first with twice the width of any before, or the search has yet to begin. */
+boolean hasJustDoubled() { return justDoubled; }
+
+/** Whether it has under half of its greatest width, and has lately halved. */
     boolean isFalling() {
         return level < widest && nowNanos - halvedNanos <= PART_TO_SETTLE * (nowNanos - startNanos);
     }

@@ -121,8 +121,12 @@ final class SearchController {
         SearchRepair repair = new SearchRepair(session, parts, poller, plan, balancer.current());
         repair.start(last -> {
             long repairNanos = session.nanoTime() - sinceNanos;
-            spacing.recordRepaired(
-                    repair.loadNanos(), repairNanos - repair.loadNanos(), plan.unsavedNanos(), session.nanoTime());
+            if (session.space().restoresSingleShards()) {
+spacing.recordRepaired(repair.loadNanos(), repairNanos - repair.loadNanos(), plan.unsavedNanos(), session.nanoTime());
+} else {
+// No checkpoint would shorten the next repair, and the next has to write all states, which takes about as long as this one did.
+spacing.recordRepaired(repairNanos, 0, 0, session.nanoTime());
+}
             // The new owners are busy catching up, which says nothing of the balance. A move would also take about as
             // long again.
             balancer.adopt(last, repairNanos, parts.ledger().busyNanos());
@@ -278,13 +282,14 @@ team.observe(status);
 
     /** Whether a move to some owners should wait, so that the checkpoint before it takes the place of a regular one. */
     private boolean awaitsCheckpoint(List<SearchParty> wanted) {
-        return spacing.isDueBeforeMove()
-                && (parts.checkpoints().busy()
+        return savesBeforeMove() && (parts.checkpoints().busy()
                         || (spacing.defersMove(session.nanoTime()) && !balancer.needsAllMembers()))
                 && new HashSet<>(wanted).containsAll(balancer.current().owners());
     }
 
-    /** A worker that has given all its shards away still holds their sets and caches, so a new one takes its place. */
+    private boolean savesBeforeMove() { return spacing.isDueBeforeMove() && session.space().restoresSingleShards(); }
+
+/** A worker that has given all its shards away still holds their sets and caches, so a new one takes its place. */
     private void dismissUnwanted() {
         Set<SearchParty> staying =
                 new HashSet<>(parts.roster().within(parts.handle().members()));
@@ -331,7 +336,7 @@ team.observe(status);
     }
 
     private void moveAndSearch(WaveOrder.Assign assignment) {
-        if (!spacing.isDueBeforeMove() || parts.checkpoints().busy()) {
+        if (!savesBeforeMove() || parts.checkpoints().busy()) {
             move(assignment, this::search);
             return;
         }

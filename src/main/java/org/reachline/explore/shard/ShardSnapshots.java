@@ -19,7 +19,10 @@ public interface ShardSnapshots {
         return Optional.empty();
     }
 
-    /** Returns batches that take the place of the whole log in one checkpoint, on the same terms as {@link #snapshot()}. */
+    /** Returns the batches that the log lacks since a repair, on the same terms as {@link #snapshot()}. The caller adds them all to it. */
+default Iterator<byte[]> takeUnlogged() { return Collections.emptyIterator(); }
+
+/** Returns batches that take the place of the whole log in one checkpoint, on the same terms as {@link #snapshot()}. */
     default Iterator<byte[]> inPlaceOfLog() {
         return Collections.emptyIterator();
     }

@@ -50,7 +50,7 @@ final class PackedRepair implements AutoCloseable {
         PENDING,
         VISITED,
         SENT,
-        LOGGING,
+        
         LOST
     }
 
@@ -59,13 +59,12 @@ final class PackedRepair implements AutoCloseable {
         /** Sends away those of other owners, and {@link PackedRepair#add adds} the rest. */
         void route(long[] states, int count);
 
-        /** Adds own states to the visited set and the log, moves those that are new to the front, and returns how many they are. */
+        /** Adds own states to the visited set, moves those that are new to the front, and returns how many they are. */
         int keepNew(long[] states, int count);
 
         void addPending(long[] states, int count);
 
-        /** Writes some more of the visited states to the log, which begins anew with each attempt. Returns whether others are left. */
-        boolean logSome(int count);
+        
     }
 
     /** The expansion has counted no state of the work. */
@@ -125,9 +124,9 @@ final class PackedRepair implements AutoCloseable {
             case SENT -> {
                 int count = readChunk(work.sent());
                 tables.route(chunk, lostFirst(chunk, count));
-                stage = count == 0 ? Stage.LOGGING : stage;
+                stage = count == 0 ? Stage.LOST : stage;
             }
-            case LOGGING -> stage = tables.logSome(CHUNK_STATES) ? stage : Stage.LOST;
+            
             case LOST -> {
                 if (arrived.size() > 0) {
                     add(chunk, arrived.take(chunk, CHUNK_STATES));

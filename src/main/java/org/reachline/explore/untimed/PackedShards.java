@@ -1,5 +1,6 @@
 package org.reachline.explore.untimed;
 
+import java.util.Collections;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
@@ -73,6 +74,9 @@ final class PackedShards implements MemoryShards {
     private @Nullable PackedRepair repair;
 private final PackedHistory history;
 private boolean expectsRepairs;
+
+/** The log begins anew with each attempt. After a repair it rests until the next checkpoint, which writes all states to it. */
+private boolean logLacksStates;
 
 /** Whether the history has had its chance to begin under the present map. */
 private boolean historyTried;
@@ -191,6 +195,7 @@ private static boolean contains(BitSet all, BitSet some) { return some.stream().
     @Override
     public void beginRepair(BitSet lost) {
         log.clear();
+logLacksStates = true;
         PackedHistory.Work work = history.beginRepair(lost).orElseGet(() -> {
     expansion.inheritOwn();
     return PackedHistory.Work.ofAll(inPlaceOfLog(), pending.batches(codec));
@@ -228,7 +233,7 @@ public void expectRepairs() { expectsRepairs = true; }
     }
 
     private final class RepairedTables implements PackedRepair.Tables {
-private final VisitedSet.Reading unlogged = visited.new Reading();
+
 
         @Override
         public void route(long[] successors, int count) {
@@ -243,8 +248,7 @@ private final VisitedSet.Reading unlogged = visited.new Reading();
         @Override
         public void addPending(long[] own, int count) { pending.add(own, count); }
 
-@Override
-public boolean logSome(int count) { return unlogged.show(count, state -> log.add(state, 1)); }
+
     }
 
     @Override
@@ -291,7 +295,7 @@ private void takeInEarly(StateBuffer crowded) {
     /** Adds own states to the visited set, moves those that are new to the front, and returns how many they are. */
     private int keepNew(long[] own, int count) {
         int fresh = visit(own, count);
-        log.add(own, fresh);
+        log.add(own, logLacksStates ? 0 : fresh);
         return fresh;
     }
 
@@ -362,7 +366,14 @@ private void takeInEarly(StateBuffer crowded) {
     }
 
     @Override
-    public Iterator<byte[]> inPlaceOfLog() {
+public Iterator<byte[]> takeUnlogged() {
+    boolean any = logLacksStates;
+    logLacksStates = false;
+    return any ? inPlaceOfLog() : Collections.emptyIterator();
+}
+
+@Override
+public Iterator<byte[]> inPlaceOfLog() {
         VisitedSet.Reading reading = visited.new Reading();
         StateLog whole = new StateLog(shape, portions.batchBytes());
         return new AbstractIterator<>() {

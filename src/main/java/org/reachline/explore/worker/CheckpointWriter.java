@@ -1,5 +1,7 @@
 package org.reachline.explore.worker;
 
+import org.reachline.explore.shard.ShardSnapshots;
+import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,7 +19,8 @@ final class CheckpointWriter {
     private final int checkpoint;
     private final FileSeries log;
     private final FileSeries snapshot;
-    private final Iterator<byte[]> batches;
+    private final Iterator<byte[]> unlogged;
+private final Iterator<byte[]> batches;
     private final Iterator<byte[]> inPlaceOfLog;
     private final boolean withoutLog;
     private final int threads;
@@ -31,8 +34,7 @@ final class CheckpointWriter {
             int checkpoint,
             FileSeries log,
             FileSeries snapshot,
-            Iterator<byte[]> batches,
-            Iterator<byte[]> inPlaceOfLog,
+            ShardSnapshots shards, boolean copied,
             int threads,
             List<SearchParty> owners,
             Consumer<Note> notes,
@@ -42,8 +44,9 @@ final class CheckpointWriter {
         this.checkpoint = checkpoint;
         this.log = log;
         this.snapshot = snapshot;
-        this.batches = batches;
-        this.inPlaceOfLog = inPlaceOfLog;
+        unlogged = Iterators.transform(shards.takeUnlogged(), BatchFile::uncompressed);
+batches = shards.snapshot(batch -> BatchFile.of(batch, copied));
+inPlaceOfLog = Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed);
         withoutLog = log.broken();
         this.threads = threads;
         this.owners = owners;
@@ -60,7 +63,12 @@ final class CheckpointWriter {
         if (!holding || snapshot.congested(threads)) {
             return false;
         }
-        if (batches.hasNext()) {
+        if (unlogged.hasNext()) {
+    boolean possible = !log.congested();
+    if (possible) { log.write(unlogged.next()); }
+    return possible;
+}
+if (batches.hasNext()) {
             snapshot.write(batches.next());
             return true;
         }

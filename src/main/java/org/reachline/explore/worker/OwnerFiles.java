@@ -57,13 +57,12 @@ final class OwnerFiles implements AutoCloseable {
         extendLog(shards, true);
         shards.weigh().ifPresent(weights -> notes.accept(new Note.Weighed(weights)));
         String prefix = new CheckpointId(session.attempt(), order.checkpoint()).snapshotPrefix(seat.number());
-        boolean copied = !session.isAlone(owners);
+        
         writer = new CheckpointWriter(
                 order.checkpoint(),
                 log,
                 new FileSeries(session, worker, prefix),
-                shards.snapshot(batch -> BatchFile.of(batch, copied)),
-                Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed),
+                shards, !session.isAlone(owners),
                 threads,
                 owners,
                 notes,

@@ -47,7 +47,10 @@ final class SearchSimulation {
     /** The time between the checkpoints of an attempt that is started calmly. */
     long checkpointMillis;
 
-    /** While this holds, half of all bundles of batches are lost. */
+    /** Whether an attempt that is started calmly is told to use its whole group. */
+boolean spreads = true;
+
+/** While this holds, half of all bundles of batches are lost. */
     boolean losesBatches;
 
     /** A test may replace them before it starts an attempt. */
@@ -134,7 +137,7 @@ Long.MAX_VALUE, Integer.MAX_VALUE,
     Exploration startCalmly(List<Peer> group, List<Peer> spares, PastFaults faults) {
         faultsLeft = 0;
         CheckOptions options = new CheckOptions(
-                false, CheckOptions.Method.EXPLORE, group.size(), Long.MAX_VALUE, false, checkpointMillis);
+                false, CheckOptions.Method.EXPLORE, spreads ? group.size() : 0, Long.MAX_VALUE, false, checkpointMillis);
         List<Assignment.Member> members =
                 group.stream().map(peer -> new Assignment.Member(peer, 1)).toList();
         attempt++;

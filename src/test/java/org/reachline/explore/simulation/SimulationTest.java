@@ -22,7 +22,6 @@ import org.reachline.explore.forward.WordEncodings;
 import org.reachline.model.task.Task;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.LongResponses;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -381,17 +380,14 @@ class SimulationTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "judging on disk takes much longer on the small group that faults may leave",
-            failsWith = "[the answer within the hour]")
+    
     void judgingOnOneDiskEndsWithinTheHourOnLittleCredit() {
         Task task = withClaims(4 * 100_148);
         SearchSimulation world = new SearchSimulation(100_148, task, bytesPerState(task, 7), 3, true, true);
         world.lastResort = true;
         world.checkpointMillis = 200;
 
-        Exploration search = world.startCalmly(world.peers.subList(0, 1), List.of());
-        world.timeline.runUntil(search.outcome()::isDone, Duration.ofHours(1));
+        Exploration search = world.startCalmly(world.peers.subList(0, 1), world.peers.subList(1, 3)); world.timeline.runUntil(search.outcome()::isDone, Duration.ofHours(1));
 
         assertThat(search.outcome()).as("the answer within the hour").isDone();
         world.awaitRightOutcome(search);

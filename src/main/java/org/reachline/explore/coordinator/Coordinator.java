@@ -48,7 +48,6 @@ public final class Coordinator extends Actor {
     /** A search that is over by then was bounded. */
     private static final long PROOF_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private static final long INTERIM_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** The effort for the paths of a search that has no verdict, or has spent its {@link TraceAllowance}. */
     private static final long MOST_VISITS_AFTER_FAILURE = 2_000_000;
 
@@ -67,6 +66,8 @@ public final class Coordinator extends Actor {
     private final EncodingContest contest;
     private final KeptStart kept;
     private final SearchStarts starts;
+private final RoomRemedies remedies;
+private final AttemptOutcome result;
     private final long startNanos;
     private long heardNanos;
     private boolean proofTried;
@@ -74,18 +75,12 @@ public final class Coordinator extends Actor {
 
     private @Nullable Runnable restart;
     private @Nullable AfterCount afterCount;
-    /** What the interim outcome says besides the counts. Null until there is one. */
-    private AfterCount.@Nullable Findings judged;
 
-    private long interimNanos;
-    private TraceAllowance allowance;
     private @Nullable Paths paths;
     private @Nullable Tracing tracing;
 
     private @Nullable NoVerdictException noVerdict;
 
-    /** Why a claim was passed over. The attempt fails with it once the others are judged. */
-    private @Nullable NoVerdictException lackOfClaim;
 
     /** {@code then} gets the witnesses, with the traces that {@code mostVisits} were enough for. */
     private record Tracing(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {}
@@ -108,7 +103,7 @@ public final class Coordinator extends Actor {
                     ledger,
                     owners,
                     paths(),
-                    Coordinator.this::showInterim,
+                    result::showInterim,
                     handle,
                     found -> finish(true, found));
             afterCount.start();
@@ -137,17 +132,18 @@ public final class Coordinator extends Actor {
         scouting = new Scouting(session, ledger, handle);
         contest = new EncodingContest(session, ledger, handle, options);
         kept = new KeptStart(session, waves, handle);
-        starts = new SearchStarts(
+        SearchController.Parts parts = new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch());
+starts = new SearchStarts(
                 session,
                 this,
-                options,
-                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch()),
+                options, parts,
                 recovery,
                 scouting,
                 contest,
                 () -> searching);
-        startNanos = session.nanoTime();
-        allowance = new TraceAllowance(session.environment().limits().traceMillis());
+        remedies = new RoomRemedies(parts, scouting, starts);
+result = new AttemptOutcome(session, parts, this::paths);
+startNanos = session.nanoTime();
         if (!checkpoints.committed().isEmpty()) {
             handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
         }
@@ -214,9 +210,7 @@ public final class Coordinator extends Actor {
         if (ledger.sighted() > handle.sightings().size()) {
             handle.showSightings(ledger.sightings());
         }
-        if (judged != null && session.nanoTime() - interimNanos >= INTERIM_NANOS) {
-            showInterim(judged);
-        }
+        result.refresh();
         mender.advance();
         if (tracing != null) {
             traceSome(tracing);
@@ -249,7 +243,7 @@ public final class Coordinator extends Actor {
                     .ifPresent(further -> restartWith(() -> recovery.returnTo(further, starts::startFrom)));
         }
         long restNanos = waves.advance();
-        if (afterCount != null && tracesAreOverdue()) {
+        if (afterCount != null && result.tracesAreOverdue()) {
             afterCount.end();
             return 0;
         }
@@ -298,8 +292,7 @@ public final class Coordinator extends Actor {
 
     private void restartWith(Runnable afterDismissal) {
         restart = null;
-        judged = null;
-        allowance = new TraceAllowance(session.environment().limits().traceMillis());
+        result.reset();
         scouting.stop();
         contest.stop();
         endAfterCount();
@@ -322,13 +315,13 @@ public final class Coordinator extends Actor {
                 ? ledger.sightings()
                 : ledger.faults(options.passedOver()).subList(0, 1);
         boolean ownersSeekPaths = complete && session.space().searchesBackward();
-        Optional<Crowding> roomier = roomOnOtherNodes();
+        Optional<Crowding> roomier = remedies.roomOnOtherNodes();
         trace(goals, Long.MAX_VALUE, witnesses -> {
-            Outcome outcome = outcome(shares, witnesses, found);
-            if (complete && lackOfClaim != null) {
+            Outcome outcome = result.outcome(shares, witnesses, found);
+            if (complete && remedies.lackOfClaim().isPresent()) {
                 handle.showInterim(outcome);
-                giveUp(lackOfClaim);
-            } else if (ownersSeekPaths && lacksPaths(outcome) && !tracesAreOverdue()) {
+                giveUp(remedies.lackOfClaim().orElseThrow());
+            } else if (ownersSeekPaths && result.lacksPaths(outcome) && !result.tracesAreOverdue()) {
                 seekPathsAgain(outcome, roomier);
             } else {
                 leave();
@@ -359,46 +352,9 @@ public final class Coordinator extends Actor {
         }
     }
 
-    /** The traces that other runs have given do not count. */
-    private boolean lacksPaths(Outcome outcome) {
-        return outcome.missingPaths()
-                > IntStream.range(0, outcome.verdicts().size())
-                        .filter(claim -> outcome.verdicts().get(claim).lacksTrace()
-                                && handle.sharing().isSettled(claim))
-                        .count();
-    }
 
-    private boolean tracesAreOverdue() {
-        return allowance.isSpent(handle.progress().cpuMillis());
-    }
 
-    private void showInterim(AfterCount.Findings found) {
-        if (found.timeLocks() != null
-                && found.verdicts().size() == session.space().task().claims().size()
-                && IntStream.range(0, found.verdicts().size())
-                        .allMatch(claim -> !found.verdicts().get(claim).equals(Verdict.UNDECIDED)
-                                || handle.sharing().isSettled(claim))) {
-            allowance.begin(handle.progress().cpuMillis());
-        }
-        judged = found;
-        interimNanos = session.nanoTime();
-        handle.showInterim(
-                outcome(ledger.shares(session.space().task().model()), paths().witnesses(ledger.sightings()), found));
-    }
 
-    /** A search that was stopped has no shares. */
-    private Outcome outcome(List<Share> shares, List<Witness> witnesses, AfterCount.Findings found) {
-        List<Witness> timeLocks = Objects.requireNonNullElse(found.timeLocks(), List.of());
-        return new Outcome(
-                !shares.isEmpty(),
-                shares,
-                Stream.concat(witnesses.stream(), timeLocks.stream()).toList(),
-                kept.graph()
-                        .map(graph -> ledger.workOfLoading(graph.sections().size()))
-                        .orElseGet(ledger::work),
-                List.copyOf(found.verdicts()),
-                found.timeLocks() != null);
-    }
 
     @Override
     protected void fail(SearchMessage.Failure failure) {
@@ -414,7 +370,7 @@ public final class Coordinator extends Actor {
         }
         failure.sightings().forEach(ledger::add);
         session.space().lastResort(ledger.encoding()).ifPresent(spill::fallBackOn);
-        if (failure.sender() != SearchParty.COORDINATOR && goesOnAfter(limit)) {
+        if (failure.sender() != SearchParty.COORDINATOR && remedies.goesOnAfter(limit, afterCount)) {
             LoggerFactory.getLogger(Coordinator.class)
                     .debug("going back to the checkpoint for more room: {}", limit.getMessage());
             restartWith(() -> checkpoints.onceRoomIsMade(() -> recovery.findNewest(starts::startFrom)));
@@ -452,51 +408,9 @@ public final class Coordinator extends Actor {
         return leaner.isPresent();
     }
 
-    /** A worker has met a limit. Returns whether the search should go back to its checkpoint. Workers delete their states on disk as they leave. */
-    private boolean goesOnAfter(NoVerdictException limit) {
-        return switch (limit.reason()) {
-            case OUT_OF_MEMORY -> findsMoreMemory() || (spill.isExhausted() && passesOverClaim(limit));
-            case DISK_FULL -> {
-                boolean roomier = spill.spilling() && checkpoints.makeRoom();
-                yield passesOverClaim(limit) || roomier;
-            }
-            case OVER_BUDGET -> passesOverClaim(limit);
-            default -> false;
-        };
-    }
 
-    /** A worker has run out of memory. Returns whether the search should go back to its checkpoint, with more room. */
-    private boolean findsMoreMemory() {
-        if (scouting.yieldMemory() || (spill.spilling() && afterCount == null && kept.giveUp())) {
-            return true;
-        }
-        Optional<Crowding> roomier = roomOnOtherNodes();
-        if (roomier.isPresent()) {
-            starts.crowding = roomier.orElseThrow();
-            return true;
-        }
-        return (afterCount == null && kept.graph().isEmpty())
-                ? spill.ranOutOfMemory()
-                : spill.ranOutOfMemoryAfterCount();
-    }
 
-    /** No more room can be had for the claim at hand. Returns whether others wait, for which the states should be counted again. */
-    private boolean passesOverClaim(NoVerdictException lack) {
-        Optional<WaitingClaims> waiting = afterCount == null ? Optional.empty() : afterCount.waitingClaims();
-        waiting.ifPresent(claims -> {
-            handle.shareClaims(claims);
-            lackOfClaim = lack;
-        });
-        return waiting.isPresent();
-    }
 
-    private Optional<Crowding> roomOnOtherNodes() {
-        return spill.spilling()
-                ? Optional.empty()
-                : starts.controller()
-                        .flatMap(SearchController::roomOnOtherNodes)
-                        .filter(next -> next.compareTo(starts.crowding) > 0);
-    }
 
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */
     private void trace(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {
@@ -518,7 +432,7 @@ public final class Coordinator extends Actor {
         long beforeNanos = session.nanoTime();
         boolean unfinished = paths().advanceAfterSearch(current.goals());
         handle.show(ledger.traced(session.nanoTime() - beforeNanos));
-        if (!unfinished || paths().visits() > (tracesAreOverdue() ? MOST_VISITS_AFTER_FAILURE : current.mostVisits())) {
+        if (!unfinished || paths().visits() > (result.tracesAreOverdue() ? MOST_VISITS_AFTER_FAILURE : current.mostVisits())) {
             current.then().accept(paths().witnesses(current.goals()));
         }
     }

@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
  * save a checkpoint, or to move shards.
  */
 final class SearchController {
-    private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** A group that is fuller than this when one node runs out would gain little by equal parts. */
     private static final double MOST_UNEVEN_FILL = 0.75;
@@ -47,16 +46,10 @@ final class SearchController {
     private final Poller poller;
     private final Balancer balancer;
     private final TeamPolicy team;
-    private final CheckpointSpacing spacing;
-    private final long startNanos;
-    private final Set<SearchParty> formerOwners = new HashSet<>();
+    private final SearchSaves saves;
+private final Regrouping regrouping;
     private Progress.Phase phase = Progress.Phase.PREPARING;
-    private boolean savedAtEnd;
-    private boolean saveWanted;
-    private boolean savedAsWanted;
 
-    /** While shards move, one wave may count some of them twice. */
-    private boolean moving;
 
     /** What lasts for the whole attempt. */
     record Parts(
@@ -67,7 +60,10 @@ final class SearchController {
             SearchControl handle,
             SpillPolicy spill,
             KeptStart kept,
-            Finish finish) {}
+            Finish finish) {
+/** Adds to an assignment what its owners should remember of the search so far. */
+WaveOrder.Assign withPast(WaveOrder.Assign assignment) { return assignment.after(ledger.past(roster.start())); }
+}
 
     /** What follows the search. */
     interface Finish {
@@ -97,12 +93,12 @@ final class SearchController {
                 session, balancer, parts.handle(), TeamPolicy.suits(session, options, from, crowding, parts.spill()));
         poller = new Poller(
                 session, parts.waves(), parts.roster(), parts.ledger(), () -> team.threads(phase), this::observe);
-        startNanos = session.nanoTime();
-        spacing = new CheckpointSpacing(parts.handle()::checkpointNanos, parts.handle()::expectsFaults, startNanos);
+        saves = new SearchSaves(session, parts, poller, balancer, this::search);
+regrouping = new Regrouping(session, options, parts, poller, balancer, team, saves, this::search);
     }
 
     void start(Manifest from, ReaderPatience patience) {
-        parts.waves().send(parts.roster().ready(), withPast(balancer.current()), _ -> {
+        parts.waves().send(parts.roster().ready(), parts.withPast(balancer.current()), _ -> {
             if (parts.kept().graph().isPresent()) {
                 load(parts.kept().graph().orElseThrow());
             } else if (from.ranges().isEmpty()) {
@@ -122,10 +118,10 @@ final class SearchController {
         repair.start(last -> {
             long repairNanos = session.nanoTime() - sinceNanos;
             if (session.space().restoresSingleShards()) {
-spacing.recordRepaired(repair.loadNanos(), repairNanos - repair.loadNanos(), plan.unsavedNanos(), session.nanoTime());
+saves.spacing.recordRepaired(repair.loadNanos(), repairNanos - repair.loadNanos(), plan.unsavedNanos(), session.nanoTime());
 } else {
 // No checkpoint would shorten the next repair, and the next has to write all states, which takes about as long as this one did.
-spacing.recordRepaired(repairNanos, 0, 0, session.nanoTime());
+saves.spacing.recordRepaired(repairNanos, 0, 0, session.nanoTime());
 }
             // The new owners are busy catching up, which says nothing of the balance. A move would also take about as
             // long again.
@@ -134,9 +130,6 @@ spacing.recordRepaired(repairNanos, 0, 0, session.nanoTime());
         });
     }
 
-    private WaveOrder.Assign withPast(WaveOrder.Assign assignment) {
-        return assignment.after(parts.ledger().past(parts.roster().start()));
-    }
 
     /** The parts are as good as a checkpoint, so none is saved. */
     private void load(GraphManifest graph) {
@@ -157,7 +150,7 @@ spacing.recordRepaired(repairNanos, 0, 0, session.nanoTime());
             CheckpointId restored = parts.checkpoints().basis().orElseThrow().pointer().id();
 parts.ledger().noteContained(restored);
 balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
-spacing.recordRestored(session.nanoTime());
+saves.spacing.recordRestored(session.nanoTime());
 parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _ -> search());
 }); }
 
@@ -175,10 +168,7 @@ parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _
                         search();
                     }
                 });
-            } else if (checkpointDue()) {
-                save();
-            } else {
-                adjustGroup();
+            } else if (saves.checkpointDue()) { saves.save(); } else { regrouping.adjust();
             }
         });
     }
@@ -204,13 +194,11 @@ parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _
         return Optional.of(Crowding.NEEDS_ALL_NODES).filter(_ -> crowding == Crowding.NONE && nodes > 2 && fill < 0.5);
     }
 
-    /** Asks for a checkpoint as soon as can be, once. Returns whether that has been committed or given up. */
-    boolean saveOutOfTurn() {
-        saveWanted = true;
-        return savedAsWanted && !parts.checkpoints().busy();
-    }
 
-    /** Does some work on a core of the owner's team, if that can spare one. Returns whether more can be done now. */
+    /** See {@link SearchSaves#saveOutOfTurn}. */
+boolean saveOutOfTurn() { return saves.saveOutOfTurn(); }
+
+/** Does some work on a core of the owner's team, if that can spare one. Returns whether more can be done now. */
     boolean onCoreOfTeam(BooleanSupplier work) {
         boolean more = team.canLend(phase) && work.getAsBoolean();
         team.lend(more);
@@ -228,8 +216,8 @@ parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _
         balancer.observe(status, parts.ledger().busyNanos(), parts.handle().members());
         if (phase == Progress.Phase.SEARCHING && options.spread() == 0 && !parts.spill().spilling()) { balancer.observeGain(status.time().searchingNanos()); }
 team.observe(status);
-        spacing.observe(status.pendingMarkings());
-        if (!moving) {
+        saves.spacing.observe(status.pendingMarkings());
+        if (!regrouping.isMoving()) {
             parts.ledger().keepCount();
         }
         int useful = phase == Progress.Phase.SEARCHING
@@ -237,7 +225,7 @@ team.observe(status);
                 : balancer.current().owners().size();
         parts.handle().show(parts.ledger().progress(phase, team.usefulCores(phase, useful)));
         if (Arrays.stream(status.states()).anyMatch(states -> states > options.maxStates())
-                && !moving
+                && !regrouping.isMoving()
                 && phase != Progress.Phase.RESTORING) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.STATE_LIMIT,
@@ -245,222 +233,25 @@ team.observe(status);
         }
     }
 
-    private void adjustGroup() {
-        WorkerRoster roster = parts.roster();
-        boolean spread = options.spread() > 0 || parts.spill().spilling();
-        if (!parts.checkpoints().busy()) {
-            dismissUnwanted();
-        }
-        List<SearchParty> available = roster.within(parts.handle().members());
-        if (team.staysTogether() && available.containsAll(balancer.current().owners())) {
-            poller.afterPause(this::search);
-            return;
-        }
-        boolean young =
-                session.nanoTime() - startNanos < session.environment().limits().aloneNanos();
-        if (spread || !young || available.isEmpty()) {
-            roster.enlist(
-                    parts.handle().members(),
-                    spread || balancer.needsAllMembers()
-                            ? Integer.MAX_VALUE
-                            : Math.clamp(4L * balancer.usefulOwners() - 3, 1, Integer.MAX_VALUE),
-                    () -> {});
-        }
-        if (parts.spill().spilling()) {
-            adjustSpilledGroup(available);
-            return;
-        }
-        List<SearchParty> wanted = balancer.choose(available, spread);
-        if (!wanted.isEmpty()
-                && !awaitsCheckpoint(wanted)
-                && balancer.wantsSurvey(wanted, parts.ledger().busyNanos(), roster.anyJoining())) {
-            survey(wanted);
-        } else {
-            poller.afterPause(this::search);
-        }
-    }
 
-    /** Whether a move to some owners should wait, so that the checkpoint before it takes the place of a regular one. */
-    private boolean awaitsCheckpoint(List<SearchParty> wanted) {
-        return savesBeforeMove() && (parts.checkpoints().busy()
-                        || (spacing.defersMove(session.nanoTime()) && !balancer.needsAllMembers()))
-                && new HashSet<>(wanted).containsAll(balancer.current().owners());
-    }
 
-    private boolean savesBeforeMove() { return spacing.isDueBeforeMove() && session.space().restoresSingleShards(); }
 
-/** A worker that has given all its shards away still holds their sets and caches, so a new one takes its place. */
-    private void dismissUnwanted() {
-        Set<SearchParty> staying =
-                new HashSet<>(parts.roster().within(parts.handle().members()));
-        staying.removeAll(formerOwners);
-        formerOwners.clear();
-        staying.addAll(balancer.current().owners());
-        parts.roster().retain(staying);
-    }
 
-    private void adjustSpilledGroup(List<SearchParty> available) {
-        WaveOrder.Assign current = balancer.current();
-        long states = parts.ledger().heldStates();
-        boolean mayWait = available.containsAll(current.owners());
-        boolean due =
-                available.size() > current.owners().size() || parts.spill().divisionDue(states, available.size());
-        if (available.isEmpty() || parts.roster().anyJoining() || (mayWait && !(due && balancer.waited()))) {
-            poller.afterPause(this::search);
-            return;
-        }
-        divideByBits(available, this::search);
-    }
 
-    private void divideByBits(List<SearchParty> owners, Runnable then) {
-        WaveOrder.Assign current = balancer.current();
-        long states = parts.ledger().heldStates();
-        parts.waves().send(current.owners(), new WaveOrder.Survey(balancer.sampleSize(owners.size())), status -> {
-            ShardMap map = parts.spill().divide(status.notesOf(Note.Surveyed.class), states, owners.size());
-            move(new WaveOrder.Assign(current.epoch() + 1, owners, map), then);
-        });
-    }
 
-    private void survey(List<SearchParty> wanted) {
-        WaveOrder.Survey order = new WaveOrder.Survey(balancer.sampleSize(wanted.size()));
-        parts.waves()
-                .send(
-                        balancer.current().owners(),
-                        order,
-                        status -> balancer.propose(
-                                        wanted,
-                                        status.notesOf(Note.Surveyed.class),
-                                        parts.ledger().busyNanos(),
-                                        parts.roster()::roomBytes)
-                                .ifPresentOrElse(this::moveAndSearch, this::search));
-    }
 
-    private void moveAndSearch(WaveOrder.Assign assignment) {
-        if (!savesBeforeMove() || parts.checkpoints().busy()) {
-            move(assignment, this::search);
-            return;
-        }
-        beginSaving(
-                false,
-                (checkpoint, heldNanos) -> poller.settle(_ -> {
-                    recordSaved(session.nanoTime() - heldNanos);
-                    move(
-                            assignment,
-                            () -> parts.waves()
-                                    .send(assignment.owners(), new WaveOrder.Match(checkpoint), _ -> search()));
-                }));
-    }
 
-    private void move(WaveOrder.Assign assignment, Runnable then) {
-        long heldNanos = session.nanoTime();
-        poller.settle(before -> {
-            moving = true;
-            formerOwners.addAll(balancer.current().owners());
-            parts.waves()
-                    .send(
-                            parts.roster().ready(),
-                            withPast(assignment),
-                            _ -> poller.settle(after -> {
-                                moving = false;
-                                checkState(
-                                        Arrays.equals(before.states(), after.states()), "states were lost in a move");
-                                balancer.adopt(
-                                        assignment,
-                                        session.nanoTime() - heldNanos,
-                                        parts.ledger().busyNanos());
-                                then.run();
-                            }));
-        });
-    }
 
-    private boolean checkpointDue() {
-        List<SearchParty> owners = balancer.current().owners();
-        boolean alone = session.isAlone(owners);
-        boolean spread = SearchParty.nodesOf(owners).size() > 1;
-        return !parts.checkpoints().busy()
-                && (parts.handle().suspending()
-                        || (saveWanted && !savedAsWanted)
-                        || spacing.isDue(alone, spread, session.nanoTime()));
-    }
 
-    private void save() {
-        boolean handingOver = parts.handle().suspending();
-        beginSaving(handingOver, (_, heldNanos) -> {
-            if (!handingOver && !parts.spill().spilling() && balancer.ownersRunFreely()) {
-                searchWhileWriting(session.nanoTime() - heldNanos);
-                return;
-            }
-            poller.settle(_ -> {
-                recordSaved(session.nanoTime() - heldNanos);
-                if (handingOver) {
-                    handOver();
-                } else {
-                    poller.poll(WaveOrder.Phase.EXPAND, _ -> poller.afterPause(this::search));
-                }
-            });
-        });
-    }
 
-    /** Once every owner has begun its part of a checkpoint, gives that and the time from which it has held the search up. */
-    private void beginSaving(boolean handingOver, ObjLongConsumer<CheckpointId> then) {
-        parts.checkpoints().announce();
-        long askedNanos = session.nanoTime();
-        poller.settle(_ -> {
-            // Until the cut, the workers took in their batches. That costs nothing more unless they had to load for it.
-            long heldNanos = parts.spill().spilling() ? askedNanos : session.nanoTime();
-            savedAsWanted = saveWanted;
-            List<SearchParty> owners = balancer.current().owners();
-            Manifest manifest = parts.ledger()
-                    .cut(
-                            parts.spill().spilling()
-                                    ? new byte[0]
-                                    : balancer.current().map().function(),
-                            handingOver);
-            parts.ledger().expectWriters(owners.size());
-            WaveOrder.Save order = parts.checkpoints().begin(manifest, balancer.current());
-            CheckpointId checkpoint = new CheckpointId(session.attempt(), order.checkpoint());
-            parts.ledger().noteContained(checkpoint);
-            parts.waves().send(owners, order, _ -> then.accept(checkpoint, heldNanos));
-        });
-    }
 
-    /** Every owner has begun its part, and takes in nothing until that is written. So each may go on as soon as its own is. */
-    private void searchWhileWriting(long orderingNanos) {
-        poller.poll(WaveOrder.Phase.EXPAND, _ -> {
-            if (parts.ledger().anyWriting()) {
-                poller.afterPause(() -> searchWhileWriting(orderingNanos));
-            } else {
-                recordSaved(orderingNanos
-                        + parts.ledger().writingNanos()
-                                / balancer.current().owners().size());
-                poller.afterPause(this::search);
-            }
-        });
-    }
 
-    private void recordSaved(long heldNanos) {
-        spacing.recordSaved(heldNanos, session.nanoTime());
-        LoggerFactory.getLogger(SearchController.class).debug("held {} ms for a checkpoint", heldNanos / 1_000_000);
-    }
 
-    private void handOver() {
-        if (!parts.checkpoints().busy() || spacing.sinceSavedNanos(session.nanoTime()) > HANDOVER_NANOS) {
-            throw new InterruptedAttemptException("suspended");
-        }
-        poller.poll(WaveOrder.Phase.HOLD, _ -> poller.afterPause(this::handOver));
-    }
 
-    private boolean savesBeforeCount() {
-        return !savedAtEnd
-                && !parts.checkpoints().busy()
-                && spacing.isDueBeforeCount(!session.space().task().claims().isEmpty(), session.nanoTime());
-    }
 
     private void beginCounting() {
-        if (savesBeforeCount()) {
-            savedAtEnd = true;
-            save();
-        } else if (options.keepGraph() || parts.kept().isLost()) {
+        if (saves.saveBeforeCount()) { return; }
+if (options.keepGraph() || parts.kept().isLost()) {
             parts.waves().send(balancer.current().owners(), new WaveOrder.KeepParts(), _ -> listAndCount());
         } else {
             listAndCount();
@@ -474,7 +265,7 @@ team.observe(status);
                 && balancer.current().map().function().length == 0) {
             // States that were only loaded are still divided by a hash, so nearly every step backwards would leave its
             // slice.
-            divideByBits(owners, this::listAndCount);
+            regrouping.divideByBits(owners, this::listAndCount);
         } else if (options.reuse()) {
             parts.waves()
                     .send(

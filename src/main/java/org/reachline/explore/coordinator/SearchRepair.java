@@ -68,12 +68,12 @@ final class SearchRepair {
     }
 
     private void empty(Runnable then) {
-        SearchPast past = parts.ledger().past(parts.roster().start());
+        
         parts.waves()
                 .send(
                         assignment.owners(),
                         new WaveOrder.Repair(
-                                assignment.after(past), survivors.lost().toLongArray()),
+                                parts.withPast(assignment), survivors.lost().toLongArray()),
                         _ -> then.run());
     }
 

@@ -58,8 +58,6 @@ final class ClockSetShards implements MemoryShards {
     private static final double GARBAGE_TO_ASK = 1.5;
     private static final double GARBAGE_TO_GO_ALONE = 6;
 
-    /** A group of regions with this many markings for each unit of a portion stays where it is. Moving it would take about as long as finding it. */
-    private static final int HEAVY_GROUP_PER_PORTION = 3;
 
     /** Listing the markings of regions takes a microsecond or more each, which is so many times the usual. */
     private static final int LISTING_COST_IN_REGIONS = 5;
@@ -69,7 +67,7 @@ final class ClockSetShards implements MemoryShards {
 
     final SetGraph graph;
     final MarkingStore store;
-    private final List<State> seeds;
+    private final RegionSeeds seeds;
     private final WorkLimits portions;
     final MemoryAccount memory;
     private final ClockSets clockSets;
@@ -88,7 +86,7 @@ final class ClockSetShards implements MemoryShards {
     private int threads = 1;
     private int countingThreads = 1;
     private long untakenWork;
-    private List<State> unsown = List.of();
+    
     private @Nullable Deque<TableStretch> uncounted;
     private final Deque<TableStretch> unlisted = new ConcurrentLinkedDeque<>();
     private @Nullable MarkingLister lister;
@@ -105,7 +103,7 @@ final class ClockSetShards implements MemoryShards {
             MemoryAccount memory,
             long seed,
             WorkLimits portions) {
-        this.seeds = seeds;
+        
         this.portions = portions;
         this.memory = memory;
         graph = new SetGraph(codec, kind, memory);
@@ -113,7 +111,8 @@ final class ClockSetShards implements MemoryShards {
         clockSets = graph.sets().store();
         store = new MarkingStore(graph, seed, portions.batchBytes(), memory);
         expander = new Expander(graph, store, store.visits, growth, Math.min(WorkLimits.WORK_AT_ONCE, portions.work()));
-        counting = expander.counting;
+        this.seeds = new RegionSeeds(seeds, graph, store, portions);
+counting = expander.counting;
         router = new Router(graph, store, counting, portions.batchBytes(), memory);
         route = router::route;
         repair = new SetRepair(store, expander, router);
@@ -161,13 +160,7 @@ final class ClockSetShards implements MemoryShards {
         owned.andNot(map.shardsOf(self));
         router.log.assign(map, regrouped || !owned.isEmpty(), !gained.isEmpty());
         owned = map.shardsOf(self);
-        int[] owners =
-                seeds.stream().mapToInt(seed -> map.owners()[shardOf(seed)]).toArray();
-        // Each further seed within a stretch would only have the states after it searched once more.
-        unsown = IntStream.range(1, owners.length)
-                .filter(index -> owners[index] == self && owners[index - 1] != self)
-                .mapToObj(seeds::get)
-                .toList();
+        seeds.assign(map, self);
     }
 
     @Override
@@ -284,8 +277,7 @@ final class ClockSetShards implements MemoryShards {
     public boolean expand() {
         router.endRepair();
         // By now all the markings that were moved or restored have arrived.
-        unsown.forEach(this::sow);
-        unsown = List.of();
+        seeds.takeUnsown().forEach(this::sow);
         team.resize(threads);
         if (team.hasHelpers() && store.frontier.size() > 0) {
             collectIfDue();
@@ -486,29 +478,12 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Sample takeSample(int size) {
-        if (!graph.codec().hasRegions()) {
-            team.gatherMeters();
-            return expander.meter.take();
-        }
-        // An owner that is short of memory lets go of anything.
-        boolean hasRoom = memory.heldBytes() < 2 * memory.roomBytes();
-        int[] starts = IntStream.concat(
-                        seeds.stream().mapToInt(seed -> ShardFunction.groupOf(shardOf(seed))),
-                        IntStream.of(ShardFunction.GROUPS))
-                .toArray();
-        // A region that is larger than a group's part leaves the next groups empty. They count as searched with it.
-        return Stretches.sampleOf(IntStream.range(0, seeds.size())
-                .filter(index -> hasRoom && isHeavy(starts[index]))
-                .flatMap(index -> IntStream.range(starts[index], starts[index + 1])));
+        if (graph.codec().hasRegions()) { return seeds.sample(memory); }
+team.gatherMeters();
+return expander.meter.take();
     }
 
-    private boolean isHeavy(int group) {
-        return store.sizeOf(group) > (long) HEAVY_GROUP_PER_PORTION * portions.work();
-    }
 
-    private int shardOf(State state) {
-        return store.shardOf(graph.codec().pack(state));
-    }
 
     @Override
     public Optional<Sample> weigh() {

@@ -1,5 +1,6 @@
 package org.reachline.explore.worker;
 
+import org.reachline.explore.group.FileFinder;
 import com.google.common.collect.Iterators;
 import java.util.List;
 import java.util.Optional;
@@ -69,8 +70,14 @@ final class OwnerFiles implements AutoCloseable {
                 session::nanoTime);
     }
 
-    @Override
-    public void close() {
+    /** Returns the reader of this owner's share of a checkpoint's files. See {@link CheckpointReader} for the arguments. */
+StateReader load(WaveOrder.Load order, Consumer<byte[]> shards, boolean needed, List<SearchParty> owners) {
+return new CheckpointReader(shards, needed, new FileFinder(session, worker, order.patience(), SearchParty.nodesOf(owners)),
+order.readings().stream().filter(reading -> reading.worker() == seat.number()).map(WaveOrder.Reading::file).toList(), notes);
+}
+
+@Override
+public void close() {
         log.deleteUnsecured();
     }
 }

@@ -38,8 +38,6 @@ final class ShardOwner implements AutoCloseable {
     /** A flush comes before the first epoch of its attempt. */
     private static final int FLUSH_EPOCH = 0;
 
-    /** The batches that a node's workers keep to send again take at most one part in so many of its memory. */
-    private static final int MEMORY_PER_RESENT_BYTE = 32;
 
     private final SearchSession session;
     private final Actor worker;
@@ -79,7 +77,6 @@ final class ShardOwner implements AutoCloseable {
     /** Whether lost shards are being made again. */
     private boolean repairing;
 
-    private Activity activity = Activity.WAITING;
 
     /** Makes the owner of a worker that joins, with new tables. */
     static ShardOwner joining(
@@ -135,7 +132,7 @@ final class ShardOwner implements AutoCloseable {
         needsRounds = setsNeedRounds
                 && session.space().under(join.encoding()).tuning().needsRounds();
         ofZones = session.space().under(join.encoding()).countsZones();
-        time = new Timekeeper(session.nanoTime());
+        time = new Timekeeper(session::nanoTime, () -> owning, () -> phase == WaveOrder.Phase.EXPAND);
         scout = new IdleScout(session, seat.number());
         if (!session.space().under(join.encoding()).tuning().gainsByScouts()
                 || join.spill() != null
@@ -164,7 +161,7 @@ final class ShardOwner implements AutoCloseable {
                 }
             }
             case WaveOrder.Refire refire -> requireNonNull(surviving).refire(refire.restored());
-            case WaveOrder.Load load -> load(load, exchange.owners());
+            case WaveOrder.Load load -> reader = files.load(load, repairing ? requireNonNull(surviving).shards::restoreLost : forward()::absorb, !repairing, exchange.owners());
             case WaveOrder.LoadParts(GraphManifest graph) ->
                 reader = new PartReader(
                         session.environment(),
@@ -187,7 +184,7 @@ final class ShardOwner implements AutoCloseable {
             case WaveOrder.ListMarkings list -> forward().listWhileCounting(list.mostMarkings(), list.mostBytes());
             case WaveOrder.KeepParts _ -> count.keepParts();
             case WaveOrder.Save save -> save(save, exchange.owners());
-            case WaveOrder.Match match -> noteCheckpoint(match.checkpoint(), exchange.owners());
+            case WaveOrder.Match match -> noteCheckpoint(match.checkpoint());
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
                 scout.close();
                 surviving = owning ? surviving : null;
@@ -228,20 +225,20 @@ final class ShardOwner implements AutoCloseable {
         if (exchange == null) {
             return Long.MAX_VALUE;
         }
-        spend(Activity.BATCHES);
+        time.spend(Activity.BATCHES);
         long restNanos;
         if (rounds != null && rounds.isActive()) {
             rounds.beginIfDue(session.nanoTime());
             restNanos = keepInStep(rounds, exchange);
         } else {
             boolean busy = work(exchange);
-            spend(Activity.BATCHES);
+            time.spend(Activity.BATCHES);
             restNanos = exchange.sendIfDue(busy, phase == WaveOrder.Phase.HOLD && !(busy && repairing));
             if (busy || scout(exchange)) {
                 restNanos = 0;
             }
         }
-        spend(restNanos == 0 ? Activity.BATCHES : Activity.WAITING);
+        time.spend(restNanos == 0 ? Activity.BATCHES : Activity.WAITING);
         return restNanos;
     }
 
@@ -265,23 +262,13 @@ final class ShardOwner implements AutoCloseable {
         }
     }
 
-    /** Turns to another activity. */
-    private void spend(Activity next) {
-        if (next != activity) {
-            chargeTime();
-            activity = next;
-        }
-    }
 
-    private void chargeTime() {
-        time.charge(owning ? activity : Activity.IDLE, session.nanoTime(), phase == WaveOrder.Phase.EXPAND);
-    }
 
     /** Does the next part of a round. Passing a stage on comes before taking batches in, since others wait for it. */
     private long keepInStep(RoundKeeper step, BatchExchange batches) {
         if (step.isExpanding()) {
             boolean more = shards.outgoingIsLarge() ? batches.pack() : expand();
-            spend(Activity.BATCHES);
+            time.spend(Activity.BATCHES);
             if (!more || step.isOverdue(session.nanoTime())) {
                 step.endExpanding(session.nanoTime());
             }
@@ -326,7 +313,7 @@ final class ShardOwner implements AutoCloseable {
     }
 
     private boolean expand() {
-        spend(Activity.SEARCHING);
+        time.spend(Activity.SEARCHING);
         return !outgrown && unlessOutgrown(shards::expand);
     }
 
@@ -341,7 +328,7 @@ final class ShardOwner implements AutoCloseable {
     }
 
     private boolean scout(BatchExchange batches) {
-        spend(Activity.WAITING);
+        time.spend(Activity.WAITING);
         return starved
                 && phase == WaveOrder.Phase.EXPAND
                 && owning
@@ -355,12 +342,12 @@ final class ShardOwner implements AutoCloseable {
 
     private boolean count() {
         scout.close();
-        spend(Activity.SEARCHING);
+        time.spend(Activity.SEARCHING);
         return count.advance(forward());
     }
 
     WaveReport status(long networkBytes) {
-        chargeTime();
+        time.charge();
         time.addHelp(shards.takeHelpedNanos());
         if (shards instanceof Shards searching && searching.outgrowsOneOwner()) {
             notes.add(new Note.Crowded());
@@ -412,10 +399,10 @@ final class ShardOwner implements AutoCloseable {
             int size = order.owners().size();
             // The letters of a search backwards are of no use to a later attempt, which goes on from the count.
             boolean forward = shards instanceof Shards;
-            BatchLinks links = new BatchLinks(size, self, forward ? resendBytes(order.owners()) : 0);
+boolean shared = forward && surviving != null && !session.isAlone(order.owners());
+            BatchLinks links = new BatchLinks(size, self, shared ? BatchLinks.resendBytes(session.environment()) : 0);
             if (surviving != null && forward) {
-                surviving.beginEpoch(order, links);
-if (!session.isAlone(order.owners())) { surviving.shards.expectRepairs(); }
+                surviving.beginEpoch(order, links, shared);
             }
             exchange = new BatchExchange(
                     session,
@@ -442,13 +429,6 @@ if (!session.isAlone(order.owners())) { surviving.shards.expectRepairs(); }
         waiting.forEach(this::accept);
     }
 
-    private long resendBytes(List<SearchParty> owners) {
-        SearchEnvironment node = session.environment();
-        return surviving == null || session.isAlone(owners) ? 0
-                : Math.min(
-                        node.limits().resendBytes(),
-                        node.memory().limitBytes() / MEMORY_PER_RESENT_BYTE / node.mostThreads());
-    }
 
     private void flush(WaveOrder.Flush order, SurvivingTables tables) {
         tables.noteSearched();
@@ -469,10 +449,7 @@ if (!session.isAlone(order.owners())) { surviving.shards.expectRepairs(); }
 
     private void repair(WaveOrder.Repair order, SurvivingTables tables) {
         BitSet lost = BitSet.valueOf(order.lost());
-        BitSet kept =
-                order.assignment().map().shardsOf(order.assignment().owners().indexOf(seat));
-        kept.andNot(lost);
-        tables.keepOnly(kept);
+tables.keepOnly(order.assignment().map().shardsOf(order.assignment().owners().indexOf(seat)), lost);
         assign(order.assignment());
         tables.shards.beginRepair(lost);
         repairing = true;
@@ -489,7 +466,7 @@ if (!session.isAlone(order.owners())) { surviving.shards.expectRepairs(); }
     /** Takes the place of {@link #close} if it returns tables, which it then gives up. */
     @Nullable
     SurvivingTables park() {
-        if (!hasTablesToKeep() || (shards instanceof BackwardShards backward && !turnsForward(backward))) {
+        if (!hasTablesToKeep() || (shards instanceof BackwardShards backward && !SurvivingTables.turnsForward(backward))) {
             return null;
         }
         scout.close();
@@ -497,13 +474,6 @@ if (!session.isAlone(order.owners())) { surviving.shards.expectRepairs(); }
         return surviving;
     }
 
-    private static boolean turnsForward(BackwardShards backward) {
-        try {
-            return backward.turnForward();
-        } catch (NoVerdictException lackOfMemory) {
-            return false;
-        }
-    }
 
     /** Most orders on a small graph are done at once, and answered by the same wave. */
     private void take(List<SetOrder> orders) {
@@ -516,33 +486,19 @@ if (!session.isAlone(order.owners())) { surviving.shards.expectRepairs(); }
         }
     }
 
-    private void load(WaveOrder.Load order, List<SearchParty> owners) {
-        reader = new CheckpointReader(
-                repairing ? requireNonNull(surviving).shards::restoreLost : forward()::absorb,
-                !repairing,
-                new FileFinder(session, worker, order.patience(), SearchParty.nodesOf(owners)),
-                order.readings().stream()
-                        .filter(reading -> reading.worker() == seat.number())
-                        .map(WaveOrder.Reading::file)
-                        .toList(),
-                notes::add);
-    }
 
     private void save(WaveOrder.Save order, List<SearchParty> owners) {
         if (owning) {
-            noteCheckpoint(new CheckpointId(session.attempt(), order.checkpoint()), owners);
+            noteCheckpoint(new CheckpointId(session.attempt(), order.checkpoint()));
             files.save(order, forward(), owners, threads);
         }
     }
 
-    private void noteCheckpoint(CheckpointId checkpoint, List<SearchParty> owners) {
-        if (surviving != null && !session.isAlone(owners)) {
-            surviving.noteSaved(checkpoint);
-        }
-    }
 
-    @Override
-    public void close() {
+    private void noteCheckpoint(CheckpointId checkpoint) { if (surviving != null) { surviving.noteSaved(checkpoint); } }
+
+@Override
+public void close() {
         scout.close();
         shards.close();
         files.close();

@@ -1,5 +1,7 @@
 package org.reachline.explore.worker;
 
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.explore.shard.BackwardShards;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -45,7 +47,8 @@ final class SurvivingTables implements AutoCloseable {
     /** The shards that it is known to hold whole. Those that it is being handed are not yet among them. */
     private BitSet whole = new BitSet();
 
-    private boolean searched;
+    private boolean shared;
+private boolean searched;
     private long busyNanos;
 
     SurvivingTables(MemoryShards shards, byte[] encoding) {
@@ -62,7 +65,9 @@ final class SurvivingTables implements AutoCloseable {
         return links;
     }
 
-    void beginEpoch(WaveOrder.Assign next, BatchLinks nextLinks) {
+    /** {@code withOthers} says whether another node could go on with the search. */
+void beginEpoch(WaveOrder.Assign next, BatchLinks nextLinks, boolean withOthers) { shared = withOthers;
+if (shared) { shards.expectRepairs(); }
         if (assignment == null
                 || !Arrays.equals(assignment.map().function(), next.map().function())) {
             whole.clear();
@@ -87,9 +92,7 @@ final class SurvivingTables implements AutoCloseable {
     }
 
     void noteSaved(CheckpointId checkpoint) {
-        contained.add(checkpoint);
-        saved.addFirst(checkpoint);
-        shards.noteCheckpoint();
+        if (shared) { contained.add(checkpoint); saved.addFirst(checkpoint); shards.noteCheckpoint(); }
     }
 
     /** The lost shards have been loaded from a checkpoint, if there is one. */
@@ -143,8 +146,8 @@ final class SurvivingTables implements AutoCloseable {
         }
     }
 
-    /** Drops all that is outgoing, and the states of all but some shards, which it holds whole. It may look at every state. */
-    void keepOnly(BitSet kept) {
+    /** Drops all that is outgoing, and all states but those of its next shards that are not lost, which it holds whole. It may look at every state. */
+    void keepOnly(BitSet next, BitSet lost) { BitSet kept = (BitSet) next.clone(); kept.andNot(lost);
         BitSet lacking = (BitSet) kept.clone();
         lacking.andNot(whole);
         checkState(lacking.isEmpty(), "a worker is assigned shards that it does not hold");
@@ -160,7 +163,10 @@ final class SurvivingTables implements AutoCloseable {
         whole = kept;
     }
 
-    private void dropOutgoing() {
+    /** Gives shards that are judging their forward tables back, and returns whether it could. */
+static boolean turnsForward(BackwardShards backward) { try { return backward.turnForward(); } catch (NoVerdictException lackOfMemory) { return false; } }
+
+private void dropOutgoing() {
         while (shards.hasOutgoing()) {
             Interruption.poll();
             shards.drain((_, _) -> {});

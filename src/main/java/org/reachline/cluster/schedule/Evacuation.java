@@ -30,13 +30,10 @@ final class Evacuation {
     private static final long LEAST_COMPOSED_MILLIS = 5_000;
 
     /**
- * A group is not stopped for a member with this speed until that has lasted so long. On shared machines such spells mostly pass within seconds,
- * and a repair takes longer. See {@code journal/mending-a-search.md}.
- */
-private static final double BEARABLE_FROM = 1.0 / 3;
-
-/** A slower one is borne until it has cost the group what a repair would. See {@code journal/scaling-untimed-searches.md}. */
-private static final long REPAIR_MILLIS = 3_000;
+     * A group is not stopped for a member with this speed until that has lasted so long. On shared machines such spells mostly pass within seconds,
+     * and a repair takes longer. See {@code journal/mending-a-search.md}.
+     */
+    private static final double BEARABLE_FROM = 1.0 / 3;
 
     private static final long BORNE_MILLIS = 10_000;
 
@@ -153,9 +150,10 @@ private static final long REPAIR_MILLIS = 3_000;
         }
     }
 
-    private static boolean isBorne(WorkerHost host, Attempt attempt, long nowMillis) {
-    long slowMillis = nowMillis - Math.max(host.slowSinceMillis, attempt.startedMillis);
-    return host.relativeSpeed >= BEARABLE_FROM ? slowMillis < BORNE_MILLIS : attempt.seats().size() >= LEAST_NODES_TO_DROP_ONE && (1 - host.relativeSpeed) * (double) slowMillis < REPAIR_MILLIS;
+    /** Where members are slow in turn, a group that dropped each at once would do little but repair. */
+private static boolean isBorne(WorkerHost host, Attempt attempt, long nowMillis) {
+    boolean hasJustDroppedOne = attempt.run.statesLeftBehind > 0 && nowMillis - attempt.startedMillis < BORNE_MILLIS;
+    return hasJustDroppedOne || (host.relativeSpeed >= BEARABLE_FROM && nowMillis - host.slowSinceMillis < BORNE_MILLIS);
 }
 
 /** Such a node must send all its checkpoints to others. Other work saves none. */

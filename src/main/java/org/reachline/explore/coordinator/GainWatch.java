@@ -14,7 +14,8 @@ private static final int TRIALS_PER_VERDICT = 4;
 
 private final long leastNanos;
 private final long startNanos;
-    private long sinceNanos;
+    private long trialNanos;
+private long sinceNanos;
     private long searchingNanos;
     private long widest;
 
@@ -26,27 +27,28 @@ private long untilNanos;
     /** A group is judged once it has had {@code leastNanos}. */
     GainWatch(long leastNanos, long nowNanos) {
         this.leastNanos = leastNanos;
+trialNanos = leastNanos;
 startNanos = nowNanos;
         sinceNanos = nowNanos;
     }
 
-    /** The owners have changed, and are judged anew. */
-    void restart(long nowNanos) {
+    /**
+ * The owners have changed, and are judged anew.
+ *
+ * @param gatheringNanos about how long it would take to move the states so far to one owner. They are not judged before they have had as long.
+ */
+void restart(long gatheringNanos, long nowNanos) { trialNanos = Math.max(leastNanos, gatheringNanos);
         sinceNanos = nowNanos;
         searchingNanos = 0;
         widest = 0;
     }
 
-    /**
-     * Takes what a group of several owners has reported since the last call.
-     *
-     * @param gatheringNanos about how long it would take to move all states to one owner. A group is not judged before it has had as long.
-     */
-    void observe(long searchedNanos, long frontier, long gatheringNanos, long nowNanos) {
+    /** Takes what a group of several owners has reported since the last call. */
+void observe(long searchedNanos, long frontier, long nowNanos) {
         searchingNanos += searchedNanos;
         widest = Math.max(widest, frontier);
         long passedNanos = nowNanos - sinceNanos;
-        boolean gainless = passedNanos >= Math.max(leastNanos, gatheringNanos) && searchingNanos < passedNanos;
+        boolean gainless = passedNanos >= trialNanos && searchingNanos < passedNanos;
 widestForOne = gainless ? WIDENING_TO_RETRY * widest : -1;
 untilNanos = nowNanos + Math.max(TRIALS_PER_VERDICT * passedNanos, nowNanos - startNanos);
     }

@@ -9,24 +9,25 @@ class GainWatchTest {
 
     @Test
     void aGroupThatSearchesForLongerThanTheTimeThatPassesStays() {
-        watch.observe(150, 1_000, 0, 120);
+        watch.observe(150, 1_000, 120);
 
         assertThat(watch.wantsOneOwner(1_000, 120)).isFalse();
     }
 
     @Test
     void aGroupIsNotJudgedBeforeItsTrialIsOverNorSoonerThanItsStatesCouldBeGathered() {
-        watch.observe(1, 1_000, 0, 99);
+        watch.observe(1, 1_000, 99);
         assertThat(watch.wantsOneOwner(1_000, 99)).isFalse();
 
-        watch.observe(1, 1_000, 500, 400);
+        watch.restart(500, 0);
+watch.observe(1, 1_000, 400);
         assertThat(watch.wantsOneOwner(1_000, 400)).isFalse();
     }
 
     @Test
     void oneOwnerIsEnoughUntilTheFrontierIsMuchWiderOrMuchTimeHasPassed() {
-        watch.observe(50, 1_000, 0, 120);
-        watch.restart(130);
+        watch.observe(50, 1_000, 120);
+        watch.restart(0, 130);
 
         assertThat(watch.wantsOneOwner(4_000, 500)).isTrue();
         assertThat(watch.wantsOneOwner(4_001, 500)).isFalse();

@@ -18,7 +18,7 @@ import org.reachline.testing.Models;
 /** When a search does without some of the nodes that it is given. */
 class GroupSizeTest {
     private static final Task GRID = Task.of(Models.parse("""
-            module Counter { place left = 7, done  transition count : left -> done }
+            module Counter { place left = 13, done  transition count : left -> done }
             configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter  instance d : Counter }
             """));
 

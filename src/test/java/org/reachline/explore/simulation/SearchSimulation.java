@@ -103,9 +103,9 @@ boolean spreads = true;
                 free ? 0 : Integer.MAX_VALUE,
                 timeline.delayNanos(100),
                 timeline.delayNanos(1000),
-// Simulated work takes no processor time, so no speed would show and no group would gain.
+// Simulated work takes no processor time, so no speed shows, and no group that is judged gains.
 0,
-Long.MAX_VALUE, Integer.MAX_VALUE,
+seed % 16 == 9 ? TimeUnit.SECONDS.toNanos(2) : Long.MAX_VALUE, Integer.MAX_VALUE,
                 seed % 3 == 0 ? 0 : SearchLimits.DEFAULT.forwardPathNanos(),
                 Long.MAX_VALUE);
         int machines = 1 + random.nextInt(nodeCount);

@@ -1,5 +1,6 @@
 package org.reachline.explore.group;
 
+import java.util.function.UnaryOperator;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,9 @@ public interface RunFiles {
      * fails if none does, unless the cluster has no other node. A copy on a node that is being stopped is followed by a further one.
      */
     CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates);
+
+/** Does the same. The copy may be what {@code shorten} makes of the content, on another thread. Readers must take both forms alike. */
+default CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates, UnaryOperator<byte[]> shorten) { return secure(name, candidates); }
 
     /** Returns the node that {@link #secure} would now ask first. */
     Optional<Peer> firstKeeper(List<Peer> candidates);

@@ -1,5 +1,6 @@
 package org.reachline.explore.node;
 
+import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -71,7 +72,10 @@ final class CopiedFiles implements RunFiles {
     }
 
     @Override
-    public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) {
+    public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) { return secure(name, candidates, UnaryOperator.identity()); }
+
+@Override
+public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates, UnaryOperator<byte[]> shorten) {
         List<Peer> elsewhere = displaced.get(name);
         if (elsewhere != null) {
             return secureDisplaced(name, elsewhere.reversed(), candidates)
@@ -83,7 +87,7 @@ final class CopiedFiles implements RunFiles {
             return synced.thenApply(_ -> List.of(transport.self()));
         }
         return synced.handleAsync(
-                        (_, _) -> folders.read(run, name)
+                        (_, _) -> folders.read(run, name).map(shorten)
                                 .orElseThrow(() -> new UncheckedIOException(new IOException(
                                         name + " was lost or damaged on this node's disk before it was copied"))),
                         disk)

@@ -23,8 +23,6 @@ final class WorkerSession {
     private Sender sender;
     private long heardMillis;
 
-    
-
     /** The last question in its present silence whether its port is open, and when that was asked. */
     private Optional<CompletableFuture<Boolean>> probe = Optional.empty();
 

@@ -103,7 +103,7 @@ final class WorkerSessions {
         long nowMillis = environment.nowMillis();
         patience.heardAfter(session.silenceMillis(nowMillis) - pace().slackMillis(), nowMillis);
         session.reachBy(sender);
-        
+
         List<Report> news = session.receive(frame, nowMillis);
         scheduler.hear(session.peer().name(), reports.vitals(), news);
         return !news.isEmpty();
@@ -162,8 +162,7 @@ final class WorkerSessions {
         for (WorkerSession session : quiet) {
             long silenceMillis = session.silenceMillis(nowMillis);
             if (silenceMillis
-                    >= patience.millis(session.standsStill(environment),  quiet.size(), nodes)
-                            + pace.slackMillis()) {
+                    >= patience.millis(session.standsStill(environment), quiet.size(), nodes) + pace.slackMillis()) {
                 close(session, "silent for " + silenceMillis + " ms");
             }
         }

@@ -151,12 +151,14 @@ final class Evacuation {
     }
 
     /** Where members are slow in turn, a group that dropped each at once would do little but repair. */
-private static boolean isBorne(WorkerHost host, Attempt attempt, long nowMillis) {
-    boolean hasJustDroppedOne = attempt.run.statesLeftBehind > 0 && nowMillis - attempt.startedMillis < BORNE_MILLIS;
-    return hasJustDroppedOne || (host.relativeSpeed >= BEARABLE_FROM && nowMillis - host.slowSinceMillis < BORNE_MILLIS);
-}
+    private static boolean isBorne(WorkerHost host, Attempt attempt, long nowMillis) {
+        boolean hasJustDroppedOne =
+                attempt.run.statesLeftBehind > 0 && nowMillis - attempt.startedMillis < BORNE_MILLIS;
+        return hasJustDroppedOne
+                || (host.relativeSpeed >= BEARABLE_FROM && nowMillis - host.slowSinceMillis < BORNE_MILLIS);
+    }
 
-/** Such a node must send all its checkpoints to others. Other work saves none. */
+    /** Such a node must send all its checkpoints to others. Other work saves none. */
     private void moveOffFullDisk(WorkerHost host, Attempt attempt, long nowMillis) {
         if (attempt.guest || attempt.suspended() || attempt.progress.phase() != Progress.Phase.SEARCHING) {
             return;

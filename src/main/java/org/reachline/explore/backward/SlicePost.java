@@ -43,8 +43,9 @@ final class SlicePost implements Post {
     private final BatchPost batches;
     private final int[] naming;
 
-/** The size at which a batch is full. */
-private final int fullBytes;
+    /** The size at which a batch is full. */
+    private final int fullBytes;
+
     private final List<Queue<Waiting>> boxes = new ArrayList<>();
     private final Queue<Waiting> outgoing = new ArrayDeque<>();
 
@@ -184,7 +185,6 @@ private final int fullBytes;
             batches.absorb(batch, receiver);
         }
     }
-
 
     /** Sorts a batch of box 0 into those of the slices, and returns false if there was none. All slices have been divided. */
     boolean sortSome() {

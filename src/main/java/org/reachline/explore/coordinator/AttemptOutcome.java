@@ -1,69 +1,56 @@
 package org.reachline.explore.coordinator;
 
-import java.util.function.Supplier;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.explore.Assignment;
-import org.reachline.explore.CheckpointLog;
-import org.reachline.explore.Exploration;
-import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.SearchSession;
-import org.reachline.explore.message.CheckpointId;
-import org.reachline.explore.message.Note;
-import org.reachline.explore.message.SearchMessage;
-import org.reachline.explore.message.SearchParty;
-import org.reachline.explore.message.WaveReport;
-import org.reachline.explore.shard.Sighting;
-import org.reachline.model.State;
-import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.FailureWithWitnesses;
 import org.reachline.model.task.Outcome;
-import org.reachline.model.task.Progress;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.TraceAllowance;
 import org.reachline.model.task.Verdict;
-import org.reachline.model.task.WaitingClaims;
 import org.reachline.model.task.Witness;
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.platform.transport.Peer;
-import org.slf4j.LoggerFactory;
 
 /** Puts an attempt's outcome together, and shows it as an interim one while claims are judged and traces sought. Used by the coordinator's thread. */
 final class AttemptOutcome {
-private static final long INTERIM_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long INTERIM_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-private final SearchSession session;
-private final SearchTotals ledger;
-private final SearchControl handle;
-private final KeptStart kept;
-private final Supplier<Paths> paths;
+    private final SearchSession session;
+    private final SearchTotals ledger;
+    private final SearchControl handle;
+    private final KeptStart kept;
+    private final Supplier<Paths> paths;
 
-/** What the interim outcome says besides the counts. Null until there is one. */
-private AfterCount.@Nullable Findings judged;
+    /** What the interim outcome says besides the counts. Null until there is one. */
+    private AfterCount.@Nullable Findings judged;
 
-private long interimNanos;
-private TraceAllowance allowance;
+    private long interimNanos;
+    private TraceAllowance allowance;
 
-AttemptOutcome(SearchSession session, SearchController.Parts parts, Supplier<Paths> paths) {
-this.session = session; this.paths = paths; ledger = parts.ledger(); handle = parts.handle(); kept = parts.kept();
-allowance = new TraceAllowance(session.environment().limits().traceMillis());
-}
+    AttemptOutcome(SearchSession session, SearchController.Parts parts, Supplier<Paths> paths) {
+        this.session = session;
+        this.paths = paths;
+        ledger = parts.ledger();
+        handle = parts.handle();
+        kept = parts.kept();
+        allowance = new TraceAllowance(session.environment().limits().traceMillis());
+    }
 
-/** The search starts again. */
-void reset() { judged = null; allowance = new TraceAllowance(session.environment().limits().traceMillis()); }
+    /** The search starts again. */
+    void reset() {
+        judged = null;
+        allowance = new TraceAllowance(session.environment().limits().traceMillis());
+    }
 
-/** Adds the paths that have been found to the interim outcome, if that is due. */
-void refresh() { if (judged != null && session.nanoTime() - interimNanos >= INTERIM_NANOS) { showInterim(judged); } }
+    /** Adds the paths that have been found to the interim outcome, if that is due. */
+    void refresh() {
+        if (judged != null && session.nanoTime() - interimNanos >= INTERIM_NANOS) {
+            showInterim(judged);
+        }
+    }
 
     /** The traces that other runs have given do not count. */
     boolean lacksPaths(Outcome outcome) {
@@ -88,8 +75,8 @@ void refresh() { if (judged != null && session.nanoTime() - interimNanos >= INTE
         }
         judged = found;
         interimNanos = session.nanoTime();
-        handle.showInterim(
-                outcome(ledger.shares(session.space().task().model()), paths.get().witnesses(ledger.sightings()), found));
+        handle.showInterim(outcome(
+                ledger.shares(session.space().task().model()), paths.get().witnesses(ledger.sightings()), found));
     }
 
     /** A search that was stopped has no shares. */

@@ -2,14 +2,11 @@ package org.reachline.explore.coordinator;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
@@ -30,8 +27,6 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.TraceAllowance;
-import org.reachline.model.task.Verdict;
-import org.reachline.model.task.WaitingClaims;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
@@ -66,8 +61,8 @@ public final class Coordinator extends Actor {
     private final EncodingContest contest;
     private final KeptStart kept;
     private final SearchStarts starts;
-private final RoomRemedies remedies;
-private final AttemptOutcome result;
+    private final RoomRemedies remedies;
+    private final AttemptOutcome result;
     private final long startNanos;
     private long heardNanos;
     private boolean proofTried;
@@ -80,7 +75,6 @@ private final AttemptOutcome result;
     private @Nullable Tracing tracing;
 
     private @Nullable NoVerdictException noVerdict;
-
 
     /** {@code then} gets the witnesses, with the traces that {@code mostVisits} were enough for. */
     private record Tracing(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {}
@@ -99,13 +93,7 @@ private final AttemptOutcome result;
                                                 CheckpointId.spillPrefix(session.attempt(), SearchParty.COORDINATOR))));
             }
             afterCount = new AfterCount(
-                    session,
-                    ledger,
-                    owners,
-                    paths(),
-                    result::showInterim,
-                    handle,
-                    found -> finish(true, found));
+                    session, ledger, owners, paths(), result::showInterim, handle, found -> finish(true, found));
             afterCount.start();
         }
 
@@ -132,18 +120,12 @@ private final AttemptOutcome result;
         scouting = new Scouting(session, ledger, handle);
         contest = new EncodingContest(session, ledger, handle, options);
         kept = new KeptStart(session, waves, handle);
-        SearchController.Parts parts = new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch());
-starts = new SearchStarts(
-                session,
-                this,
-                options, parts,
-                recovery,
-                scouting,
-                contest,
-                () -> searching);
+        SearchController.Parts parts =
+                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch());
+        starts = new SearchStarts(session, this, options, parts, recovery, scouting, contest, () -> searching);
         remedies = new RoomRemedies(parts, scouting, starts);
-result = new AttemptOutcome(session, parts, this::paths);
-startNanos = session.nanoTime();
+        result = new AttemptOutcome(session, parts, this::paths);
+        startNanos = session.nanoTime();
         if (!checkpoints.committed().isEmpty()) {
             handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
         }
@@ -352,10 +334,6 @@ startNanos = session.nanoTime();
         }
     }
 
-
-
-
-
     @Override
     protected void fail(SearchMessage.Failure failure) {
         if (startsLeaner(failure) || (afterCount != null && afterCount.endsAt(failure))) {
@@ -408,10 +386,6 @@ startNanos = session.nanoTime();
         return leaner.isPresent();
     }
 
-
-
-
-
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */
     private void trace(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {
         scouting.stop();
@@ -432,7 +406,8 @@ startNanos = session.nanoTime();
         long beforeNanos = session.nanoTime();
         boolean unfinished = paths().advanceAfterSearch(current.goals());
         handle.show(ledger.traced(session.nanoTime() - beforeNanos));
-        if (!unfinished || paths().visits() > (result.tracesAreOverdue() ? MOST_VISITS_AFTER_FAILURE : current.mostVisits())) {
+        if (!unfinished
+                || paths().visits() > (result.tracesAreOverdue() ? MOST_VISITS_AFTER_FAILURE : current.mostVisits())) {
             current.then().accept(paths().witnesses(current.goals()));
         }
     }

@@ -36,8 +36,16 @@ final class FirstMap {
                         from.weights().size(),
                         (double) from.pendingWork(),
                         from.shardFunction());
-        if (function.length == 0 && owners > 1) { function = space.firstFunction(from.encoding(), owners, session.environment().memory()); }
-List<Sample> weights = Arrays.equals(function, from.shardFunction()) ? from.weights() : List.of();
+        if (function.length == 0 && owners > 1) {
+            function = space.firstFunction(
+                    from.encoding(), owners, session.environment().memory());
+        }
+        List<Sample> weights = Arrays.equals(function, from.shardFunction()) ? from.weights() : List.of();
         Optional<Division> division = weighed && owners > 1 ? space.divideByWeight(weights) : Optional.empty();
-return division.isPresent() ? new ShardMap(function, ShardDealer.dealAnew(division.orElseThrow(), owners).owners()) : ShardMap.even(function, owners); }
+        return division.isPresent()
+                ? new ShardMap(
+                        function,
+                        ShardDealer.dealAnew(division.orElseThrow(), owners).owners())
+                : ShardMap.even(function, owners);
+    }
 }

@@ -12,10 +12,10 @@ final class FrontierTrend {
     private long level;
 
     /** The greatest width at the last time that it had doubled. */
-private long doubledWidth;
+    private long doubledWidth;
 
-private boolean justDoubled;
-private long halvedNanos;
+    private boolean justDoubled;
+    private long halvedNanos;
     private long nowNanos;
 
     FrontierTrend(long startNanos) {
@@ -25,8 +25,8 @@ private long halvedNanos;
     void observe(long width, long nanos) {
         nowNanos = nanos;
         widest = Math.max(widest, width);
-justDoubled = width == 0 ? widest == 0 : width >= 2 * doubledWidth;
-doubledWidth = justDoubled ? width : doubledWidth;
+        justDoubled = width == 0 ? widest == 0 : width >= 2 * doubledWidth;
+        doubledWidth = justDoubled ? width : doubledWidth;
         if (2 * width >= widest) {
             level = widest;
         } else if (2 * width < level) {
@@ -36,9 +36,11 @@ doubledWidth = justDoubled ? width : doubledWidth;
     }
 
     /** Whether the last observation was the first with twice the width of any before, or the search has yet to begin. */
-boolean hasJustDoubled() { return justDoubled; }
+    boolean hasJustDoubled() {
+        return justDoubled;
+    }
 
-/** Whether it has under half of its greatest width, and has lately halved. */
+    /** Whether it has under half of its greatest width, and has lately halved. */
     boolean isFalling() {
         return level < widest && nowNanos - halvedNanos <= PART_TO_SETTLE * (nowNanos - startNanos);
     }

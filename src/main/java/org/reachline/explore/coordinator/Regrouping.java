@@ -5,56 +5,58 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.ObjLongConsumer;
-import org.reachline.explore.Assignment;
-import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.SearchSession;
-import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
-import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.shard.Stretches;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.Progress;
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.platform.transport.Peer;
-import org.reachline.states.part.GraphManifest;
-import org.slf4j.LoggerFactory;
 
 /** Enlists and dismisses the workers of a running search, and moves shards between them as the {@link Balancer} advises. Used by the coordinator's thread. */
 final class Regrouping {
-private final SearchSession session;
-private final CheckOptions options;
-private final SearchController.Parts parts;
-private final Poller poller;
-private final Balancer balancer;
-private final TeamPolicy team;
-private final SearchSaves saves;
+    private final SearchSession session;
+    private final CheckOptions options;
+    private final SearchController.Parts parts;
+    private final Poller poller;
+    private final Balancer balancer;
+    private final TeamPolicy team;
+    private final SearchSaves saves;
 
-/** Goes on with the search. */
-private final Runnable search;
+    /** Goes on with the search. */
+    private final Runnable search;
 
-private final long startNanos;
-private final Set<SearchParty> formerOwners = new HashSet<>();
-private boolean moving;
+    private final long startNanos;
+    private final Set<SearchParty> formerOwners = new HashSet<>();
+    private boolean moving;
 
-Regrouping(SearchSession session, CheckOptions options, SearchController.Parts parts, Poller poller, Balancer balancer, TeamPolicy team, SearchSaves saves, Runnable search) {
-this.session = session; this.options = options; this.parts = parts; this.poller = poller; this.balancer = balancer; this.team = team; this.saves = saves; this.search = search;
-startNanos = session.nanoTime();
-}
+    Regrouping(
+            SearchSession session,
+            CheckOptions options,
+            SearchController.Parts parts,
+            Poller poller,
+            Balancer balancer,
+            TeamPolicy team,
+            SearchSaves saves,
+            Runnable search) {
+        this.session = session;
+        this.options = options;
+        this.parts = parts;
+        this.poller = poller;
+        this.balancer = balancer;
+        this.team = team;
+        this.saves = saves;
+        this.search = search;
+        startNanos = session.nanoTime();
+    }
 
-/** While shards move, one wave may count some of them twice. */
-boolean isMoving() { return moving; }
+    /** While shards move, one wave may count some of them twice. */
+    boolean isMoving() {
+        return moving;
+    }
 
     /** Changes the owners or their shards if that is due, and then goes on with the search. */
-void adjust() {
+    void adjust() {
         WorkerRoster roster = parts.roster();
         boolean spread = options.spread() > 0 || parts.spill().spilling();
         if (!parts.checkpoints().busy()) {
@@ -91,12 +93,13 @@ void adjust() {
 
     /** Whether a move to some owners should wait, so that the checkpoint before it takes the place of a regular one. */
     private boolean awaitsCheckpoint(List<SearchParty> wanted) {
-        return saves.savesBeforeMove() && (parts.checkpoints().busy()
+        return saves.savesBeforeMove()
+                && (parts.checkpoints().busy()
                         || (saves.spacing.defersMove(session.nanoTime()) && !balancer.needsAllMembers()))
                 && new HashSet<>(wanted).containsAll(balancer.current().owners());
     }
 
-/** A worker that has given all its shards away still holds their sets and caches, so a new one takes its place. */
+    /** A worker that has given all its shards away still holds their sets and caches, so a new one takes its place. */
     private void dismissUnwanted() {
         Set<SearchParty> staying =
                 new HashSet<>(parts.roster().within(parts.handle().members()));
@@ -164,9 +167,13 @@ void adjust() {
         });
     }
 
-private void moveAndSearch(WaveOrder.Assign assignment) {
-if (saves.savesBeforeMove() && !parts.checkpoints().busy()) {
-saves.saveAndHold(checkpoint -> move(assignment, () -> parts.waves().send(assignment.owners(), new WaveOrder.Match(checkpoint), _ -> search.run())));
-} else { move(assignment, search); }
-}
+    private void moveAndSearch(WaveOrder.Assign assignment) {
+        if (saves.savesBeforeMove() && !parts.checkpoints().busy()) {
+            saves.saveAndHold(checkpoint -> move(
+                    assignment,
+                    () -> parts.waves().send(assignment.owners(), new WaveOrder.Match(checkpoint), _ -> search.run())));
+        } else {
+            move(assignment, search);
+        }
+    }
 }

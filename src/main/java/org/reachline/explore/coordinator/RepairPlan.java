@@ -26,9 +26,9 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
     private static final long LEAST_NANOS_IF_HEAVY = TimeUnit.SECONDS.toNanos(40);
 
     /** To load a whole checkpoint takes as long as to make about a quarter of its states again. */
-private static final double WORTH_GOING_BACK = 4.0 / 3;
+    private static final double WORTH_GOING_BACK = 4.0 / 3;
 
-private static final int BISECTIONS = 30;
+    private static final int BISECTIONS = 30;
 
     /**
      * Returns the best use of the survivors, or nothing if the search should rather go back to its newest checkpoint. Its holders are
@@ -45,21 +45,19 @@ private static final int BISECTIONS = 30;
         RepairPlan helped = new RepairPlan(survivors, newest, patience);
         if (space.restoresSingleShards()
                 && survivors.contain(newest.orElseThrow().pointer().id())
-                
                 && areAtHand(helped.files(), patience)) {
             return Optional.of(helped);
         }
-        return isAhead(saved, kept) && areAtHand(saved.files(), patience)
-                ? Optional.empty()
-                : Optional.of(alone);
+        return isAhead(saved, kept) && areAtHand(saved.files(), patience) ? Optional.empty() : Optional.of(alone);
     }
 
     /** A search that has started again under another encoding is ahead of its earlier checkpoints, whatever they hold. */
-private static boolean isAhead(Manifest saved, Manifest kept) {
-    return saved.states() > WORTH_GOING_BACK * kept.states() && (Arrays.equals(saved.encoding(), kept.encoding()) || saved.busyNanos() > kept.busyNanos());
-}
+    private static boolean isAhead(Manifest saved, Manifest kept) {
+        return saved.states() > WORTH_GOING_BACK * kept.states()
+                && (Arrays.equals(saved.encoding(), kept.encoding()) || saved.busyNanos() > kept.busyNanos());
+    }
 
-private static boolean areAtHand(List<StoredFile> files, ReaderPatience patience) {
+    private static boolean areAtHand(List<StoredFile> files, ReaderPatience patience) {
         return files.stream()
                 .allMatch(file -> file.holders().stream()
                         .anyMatch(holder -> !patience.absentMillis().containsKey(holder.name())));
@@ -69,19 +67,21 @@ private static boolean areAtHand(List<StoredFile> files, ReaderPatience patience
     List<StoredFile> files() {
         BitSet lost = survivors.lost();
         return checkpoint.map(Checkpoints.Saved::manifest).stream()
-                .flatMap(saved ->
-                        saved.ranges().stream().filter(range -> !numbersShardsAlike(saved) || saved.index().mayHold(range, lost)))
+                .flatMap(saved -> saved.ranges().stream()
+                        .filter(range ->
+                                !numbersShardsAlike(saved) || saved.index().mayHold(range, lost)))
                 .flatMap(FileRange::files)
                 .toList();
     }
 
     /** Whether a checkpoint's numbers of shards mean what those of the survivors do. If not, any of its files may have lost states. */
-private boolean numbersShardsAlike(Manifest saved) {
-    Manifest kept = survivors.asCheckpoint();
-    return Arrays.equals(saved.encoding(), kept.encoding()) && Arrays.equals(saved.shardFunction(), kept.shardFunction());
-}
+    private boolean numbersShardsAlike(Manifest saved) {
+        Manifest kept = survivors.asCheckpoint();
+        return Arrays.equals(saved.encoding(), kept.encoding())
+                && Arrays.equals(saved.shardFunction(), kept.shardFunction());
+    }
 
-/** Returns how many owners should take part, if there are workers for them. */
+    /** Returns how many owners should take part, if there are workers for them. */
     int mostOwners() {
         return isHeavy() && !survivors.lost().isEmpty() ? Integer.MAX_VALUE : survivors.formerOwners();
     }
@@ -94,8 +94,11 @@ private boolean numbersShardsAlike(Manifest saved) {
     ShardMap deal(StateSpace space, List<SearchParty> owners) {
         Manifest kept = survivors.asCheckpoint();
         Division division = space.under(kept.encoding())
-                .divideByWeight(
-                        checkpoint.map(Checkpoints.Saved::manifest).filter(this::numbersShardsAlike).map(Manifest::weights).orElse(List.of()))
+                .divideByWeight(checkpoint
+                        .map(Checkpoints.Saved::manifest)
+                        .filter(this::numbersShardsAlike)
+                        .map(Manifest::weights)
+                        .orElse(List.of()))
                 .orElseGet(() -> Division.even(kept.shardFunction()));
         double lost = survivors.lost().stream()
                 .mapToDouble(shard -> division.shares()[shard])

@@ -3,18 +3,12 @@ package org.reachline.explore.coordinator;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.ObjLongConsumer;
 import org.reachline.explore.Assignment;
-import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
-import org.reachline.explore.message.Note;
 import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
@@ -26,7 +20,6 @@ import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.part.GraphManifest;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes a group of workers from one checkpoint to the counts. Used by the coordinator's thread.
@@ -47,9 +40,8 @@ final class SearchController {
     private final Balancer balancer;
     private final TeamPolicy team;
     private final SearchSaves saves;
-private final Regrouping regrouping;
+    private final Regrouping regrouping;
     private Progress.Phase phase = Progress.Phase.PREPARING;
-
 
     /** What lasts for the whole attempt. */
     record Parts(
@@ -61,9 +53,11 @@ private final Regrouping regrouping;
             SpillPolicy spill,
             KeptStart kept,
             Finish finish) {
-/** Adds to an assignment what its owners should remember of the search so far. */
-WaveOrder.Assign withPast(WaveOrder.Assign assignment) { return assignment.after(ledger.past(roster.start())); }
-}
+        /** Adds to an assignment what its owners should remember of the search so far. */
+        WaveOrder.Assign withPast(WaveOrder.Assign assignment) {
+            return assignment.after(ledger.past(roster.start()));
+        }
+    }
 
     /** What follows the search. */
     interface Finish {
@@ -94,7 +88,7 @@ WaveOrder.Assign withPast(WaveOrder.Assign assignment) { return assignment.after
         poller = new Poller(
                 session, parts.waves(), parts.roster(), parts.ledger(), () -> team.threads(phase), this::observe);
         saves = new SearchSaves(session, parts, poller, balancer, this::search);
-regrouping = new Regrouping(session, options, parts, poller, balancer, team, saves, this::search);
+        regrouping = new Regrouping(session, options, parts, poller, balancer, team, saves, this::search);
     }
 
     void start(Manifest from, ReaderPatience patience) {
@@ -118,18 +112,19 @@ regrouping = new Regrouping(session, options, parts, poller, balancer, team, sav
         repair.start(last -> {
             long repairNanos = session.nanoTime() - sinceNanos;
             if (session.space().restoresSingleShards()) {
-saves.spacing.recordRepaired(repair.loadNanos(), repairNanos - repair.loadNanos(), plan.unsavedNanos(), session.nanoTime());
-} else {
-// No checkpoint would shorten the next repair, and the next has to write all states, which takes about as long as this one did.
-saves.spacing.recordRepaired(repairNanos, 0, 0, session.nanoTime());
-}
+                saves.spacing.recordRepaired(
+                        repair.loadNanos(), repairNanos - repair.loadNanos(), plan.unsavedNanos(), session.nanoTime());
+            } else {
+                // No checkpoint would shorten the next repair, and the next has to write all states, which takes about
+                // as long as this one did.
+                saves.spacing.recordRepaired(repairNanos, 0, 0, session.nanoTime());
+            }
             // The new owners are busy catching up, which says nothing of the balance. A move would also take about as
             // long again.
             balancer.adopt(last, repairNanos, parts.ledger().busyNanos());
             search();
         });
     }
-
 
     /** The parts are as good as a checkpoint, so none is saved. */
     private void load(GraphManifest graph) {
@@ -147,12 +142,14 @@ saves.spacing.recordRepaired(repairNanos, 0, 0, session.nanoTime());
     private void restore(Manifest from, ReaderPatience patience) {
         FileDealer.load(from.files(), balancer.current().owners(), patience, parts.waves(), poller, status -> {
             checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
-            CheckpointId restored = parts.checkpoints().basis().orElseThrow().pointer().id();
-parts.ledger().noteContained(restored);
-balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
-saves.spacing.recordRestored(session.nanoTime());
-parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _ -> search());
-}); }
+            CheckpointId restored =
+                    parts.checkpoints().basis().orElseThrow().pointer().id();
+            parts.ledger().noteContained(restored);
+            balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
+            saves.spacing.recordRestored(session.nanoTime());
+            parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _ -> search());
+        });
+    }
 
     private void search() {
         phase = Progress.Phase.SEARCHING;
@@ -168,7 +165,10 @@ parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _
                         search();
                     }
                 });
-            } else if (saves.checkpointDue()) { saves.save(); } else { regrouping.adjust();
+            } else if (saves.checkpointDue()) {
+                saves.save();
+            } else {
+                regrouping.adjust();
             }
         });
     }
@@ -194,11 +194,12 @@ parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _
         return Optional.of(Crowding.NEEDS_ALL_NODES).filter(_ -> crowding == Crowding.NONE && nodes > 2 && fill < 0.5);
     }
 
-
     /** See {@link SearchSaves#saveOutOfTurn}. */
-boolean saveOutOfTurn() { return saves.saveOutOfTurn(); }
+    boolean saveOutOfTurn() {
+        return saves.saveOutOfTurn();
+    }
 
-/** Does some work on a core of the owner's team, if that can spare one. Returns whether more can be done now. */
+    /** Does some work on a core of the owner's team, if that can spare one. Returns whether more can be done now. */
     boolean onCoreOfTeam(BooleanSupplier work) {
         boolean more = team.canLend(phase) && work.getAsBoolean();
         team.lend(more);
@@ -214,8 +215,12 @@ boolean saveOutOfTurn() { return saves.saveOutOfTurn(); }
 
     private void observe(WaveReport status) {
         balancer.observe(status, parts.ledger().busyNanos(), parts.handle().members());
-        if (phase == Progress.Phase.SEARCHING && options.spread() == 0 && !parts.spill().spilling()) { balancer.observeGain(status.time().searchingNanos()); }
-team.observe(status);
+        if (phase == Progress.Phase.SEARCHING
+                && options.spread() == 0
+                && !parts.spill().spilling()) {
+            balancer.observeGain(status.time().searchingNanos());
+        }
+        team.observe(status);
         saves.spacing.observe(status.pendingMarkings());
         if (!regrouping.isMoving()) {
             parts.ledger().keepCount();
@@ -233,25 +238,11 @@ team.observe(status);
         }
     }
 
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
     private void beginCounting() {
-        if (saves.saveBeforeCount()) { return; }
-if (options.keepGraph() || parts.kept().isLost()) {
+        if (saves.saveBeforeCount()) {
+            return;
+        }
+        if (options.keepGraph() || parts.kept().isLost()) {
             parts.waves().send(balancer.current().owners(), new WaveOrder.KeepParts(), _ -> listAndCount());
         } else {
             listAndCount();

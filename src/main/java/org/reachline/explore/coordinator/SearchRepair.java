@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.SearchParty;
-import org.reachline.explore.message.SearchPast;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.ShardMap;
 import org.slf4j.Logger;
@@ -68,7 +67,7 @@ final class SearchRepair {
     }
 
     private void empty(Runnable then) {
-        
+
         parts.waves()
                 .send(
                         assignment.owners(),

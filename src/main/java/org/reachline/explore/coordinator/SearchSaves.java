@@ -1,56 +1,44 @@
 package org.reachline.explore.coordinator;
 
-import java.util.function.Consumer;
-import static com.google.common.base.Preconditions.checkState;
-
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import org.reachline.explore.Assignment;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
-import org.reachline.explore.message.Note;
-import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
-import org.reachline.explore.message.WaveReport;
-import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.shard.Stretches;
-import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.Progress;
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.platform.transport.Peer;
-import org.reachline.states.part.GraphManifest;
 import org.slf4j.LoggerFactory;
 
 /** Brings the owners of a search to the cuts of its checkpoints, and says when one is due. Used by the coordinator's thread. */
 final class SearchSaves {
-private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-final CheckpointSpacing spacing;
+    final CheckpointSpacing spacing;
 
-private final SearchSession session;
-private final SearchController.Parts parts;
-private final Poller poller;
-private final Balancer balancer;
+    private final SearchSession session;
+    private final SearchController.Parts parts;
+    private final Poller poller;
+    private final Balancer balancer;
 
-/** Goes on with the search. */
-private final Runnable search;
+    /** Goes on with the search. */
+    private final Runnable search;
 
-private boolean savedAtEnd;
-private boolean saveWanted;
-private boolean savedAsWanted;
+    private boolean savedAtEnd;
+    private boolean saveWanted;
+    private boolean savedAsWanted;
 
-SearchSaves(SearchSession session, SearchController.Parts parts, Poller poller, Balancer balancer, Runnable search) {
-this.session = session; this.parts = parts; this.poller = poller; this.balancer = balancer; this.search = search;
-spacing = new CheckpointSpacing(parts.handle()::checkpointNanos, parts.handle()::expectsFaults, session.nanoTime());
-}
+    SearchSaves(
+            SearchSession session, SearchController.Parts parts, Poller poller, Balancer balancer, Runnable search) {
+        this.session = session;
+        this.parts = parts;
+        this.poller = poller;
+        this.balancer = balancer;
+        this.search = search;
+        spacing = new CheckpointSpacing(
+                parts.handle()::checkpointNanos, parts.handle()::expectsFaults, session.nanoTime());
+    }
 
     /** Asks for a checkpoint as soon as can be, once. Returns whether that has been committed or given up. */
     boolean saveOutOfTurn() {
@@ -135,19 +123,29 @@ spacing = new CheckpointSpacing(parts.handle()::checkpointNanos, parts.handle():
         poller.poll(WaveOrder.Phase.HOLD, _ -> poller.afterPause(this::handOver));
     }
 
-/** The search is over. Begins a last checkpoint if one is due, and returns whether it has. */
-boolean saveBeforeCount() {
-boolean due = !savedAtEnd && !parts.checkpoints().busy() && spacing.isDueBeforeCount(!session.space().task().claims().isEmpty(), session.nanoTime());
-if (due) { savedAtEnd = true; save(); }
-return due;
-}
-
-/** Saves a checkpoint, and gives it at a cut at which the shards still hold just that. */
-void saveAndHold(Consumer<CheckpointId> then) {
-beginSaving(false, (checkpoint, heldNanos) -> poller.settle(_ -> { recordSaved(session.nanoTime() - heldNanos); then.accept(checkpoint); }));
-}
-
-
-    boolean savesBeforeMove() { return spacing.isDueBeforeMove() && session.space().restoresSingleShards(); }
-
+    /** The search is over. Begins a last checkpoint if one is due, and returns whether it has. */
+    boolean saveBeforeCount() {
+        boolean due = !savedAtEnd
+                && !parts.checkpoints().busy()
+                && spacing.isDueBeforeCount(!session.space().task().claims().isEmpty(), session.nanoTime());
+        if (due) {
+            savedAtEnd = true;
+            save();
+        }
+        return due;
     }
+
+    /** Saves a checkpoint, and gives it at a cut at which the shards still hold just that. */
+    void saveAndHold(Consumer<CheckpointId> then) {
+        beginSaving(
+                false,
+                (checkpoint, heldNanos) -> poller.settle(_ -> {
+                    recordSaved(session.nanoTime() - heldNanos);
+                    then.accept(checkpoint);
+                }));
+    }
+
+    boolean savesBeforeMove() {
+        return spacing.isDueBeforeMove() && session.space().restoresSingleShards();
+    }
+}

@@ -26,7 +26,6 @@ import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SliceTree;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StoredSlices;
-import org.reachline.explore.shard.Stretches;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
@@ -58,7 +57,6 @@ final class ClockSetShards implements MemoryShards {
     private static final double GARBAGE_TO_ASK = 1.5;
     private static final double GARBAGE_TO_GO_ALONE = 6;
 
-
     /** Listing the markings of regions takes a microsecond or more each, which is so many times the usual. */
     private static final int LISTING_COST_IN_REGIONS = 5;
 
@@ -86,7 +84,7 @@ final class ClockSetShards implements MemoryShards {
     private int threads = 1;
     private int countingThreads = 1;
     private long untakenWork;
-    
+
     private @Nullable Deque<TableStretch> uncounted;
     private final Deque<TableStretch> unlisted = new ConcurrentLinkedDeque<>();
     private @Nullable MarkingLister lister;
@@ -103,7 +101,7 @@ final class ClockSetShards implements MemoryShards {
             MemoryAccount memory,
             long seed,
             WorkLimits portions) {
-        
+
         this.portions = portions;
         this.memory = memory;
         graph = new SetGraph(codec, kind, memory);
@@ -112,7 +110,7 @@ final class ClockSetShards implements MemoryShards {
         store = new MarkingStore(graph, seed, portions.batchBytes(), memory);
         expander = new Expander(graph, store, store.visits, growth, Math.min(WorkLimits.WORK_AT_ONCE, portions.work()));
         this.seeds = new RegionSeeds(seeds, graph, store, portions);
-counting = expander.counting;
+        counting = expander.counting;
         router = new Router(graph, store, counting, portions.batchBytes(), memory);
         route = router::route;
         repair = new SetRepair(store, expander, router);
@@ -478,12 +476,12 @@ counting = expander.counting;
 
     @Override
     public Sample takeSample(int size) {
-        if (graph.codec().hasRegions()) { return seeds.sample(memory); }
-team.gatherMeters();
-return expander.meter.take();
+        if (graph.codec().hasRegions()) {
+            return seeds.sample(memory);
+        }
+        team.gatherMeters();
+        return expander.meter.take();
     }
-
-
 
     @Override
     public Optional<Sample> weigh() {

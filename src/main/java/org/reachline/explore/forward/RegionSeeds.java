@@ -1,82 +1,64 @@
 package org.reachline.explore.forward;
 
-import java.nio.ByteBuffer;
-import java.util.BitSet;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.reachline.explore.backward.BackwardClockSets;
-import org.reachline.explore.backward.BackwardSlices;
-import org.reachline.explore.backward.BackwardTeam;
-import org.reachline.explore.backward.OwnerFinder;
-import org.reachline.explore.shard.BackwardShards;
-import org.reachline.explore.shard.BitCensus;
-import org.reachline.explore.shard.MemoryShards;
-import org.reachline.explore.shard.RoundWork;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.shard.Sighting;
-import org.reachline.explore.shard.SliceTree;
-import org.reachline.explore.shard.SpillFiles;
-import org.reachline.explore.shard.StoredSlices;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
-import org.reachline.explore.tables.TableStretch;
 import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.clocks.ClockSets;
-import org.reachline.states.graph.Tally;
-import org.reachline.states.markings.MarkingDiagram;
-import org.reachline.states.part.PackedPart;
-import org.reachline.states.part.PlacedPart;
-import org.reachline.states.symbolic.ClockSetKind;
-import org.reachline.states.symbolic.Moves;
-import org.reachline.states.symbolic.PartRestorer;
 import org.reachline.states.symbolic.SetGraph;
-import org.reachline.states.symbolic.StateSets;
-import org.reachline.states.symbolic.marking.MarkingCodec;
-import org.reachline.states.words.BlindSearch;
 
 /** The first state of each region of a deep graph, from which an owner searches its {@link Stretches}. Used by the owner's thread. */
 final class RegionSeeds {
     /** A group of regions with this many markings for each unit of a portion stays where it is. Moving it would take about as long as finding it. */
     private static final int HEAVY_GROUP_PER_PORTION = 3;
 
-private final List<State> seeds;
-private final SetGraph graph;
-private final MarkingStore store;
-private final WorkLimits portions;
-private List<State> unsown = List.of();
+    private final List<State> seeds;
+    private final SetGraph graph;
+    private final MarkingStore store;
+    private final WorkLimits portions;
+    private List<State> unsown = List.of();
 
-RegionSeeds(List<State> seeds, SetGraph graph, MarkingStore store, WorkLimits portions) {
-this.seeds = seeds; this.graph = graph; this.store = store; this.portions = portions;
-}
+    RegionSeeds(List<State> seeds, SetGraph graph, MarkingStore store, WorkLimits portions) {
+        this.seeds = seeds;
+        this.graph = graph;
+        this.store = store;
+        this.portions = portions;
+    }
 
-void assign(ShardMap map, int self) {
-int[] owners = seeds.stream().mapToInt(seed -> map.owners()[shardOf(seed)]).toArray();
-// Each further seed within a stretch would only have the states after it searched once more.
-unsown = IntStream.range(1, owners.length).filter(index -> owners[index] == self && owners[index - 1] != self).mapToObj(seeds::get).toList();
-}
+    void assign(ShardMap map, int self) {
+        int[] owners =
+                seeds.stream().mapToInt(seed -> map.owners()[shardOf(seed)]).toArray();
+        // Each further seed within a stretch would only have the states after it searched once more.
+        unsown = IntStream.range(1, owners.length)
+                .filter(index -> owners[index] == self && owners[index - 1] != self)
+                .mapToObj(seeds::get)
+                .toList();
+    }
 
-/** Returns the seeds of the stretches of the last map, once. */
-List<State> takeUnsown() { List<State> taken = unsown; unsown = List.of(); return taken; }
+    /** Returns the seeds of the stretches of the last map, once. */
+    List<State> takeUnsown() {
+        List<State> taken = unsown;
+        unsown = List.of();
+        return taken;
+    }
 
-/** Names the groups that should stay with this owner. One that is short of memory lets go of anything. */
-Sample sample(MemoryAccount memory) {
-boolean hasRoom = memory.heldBytes() < 2 * memory.roomBytes();
-int[] starts = IntStream.concat(seeds.stream().mapToInt(seed -> ShardFunction.groupOf(shardOf(seed))), IntStream.of(ShardFunction.GROUPS)).toArray();
-// A region that is larger than a group's part leaves the next groups empty. They count as searched with it.
-return Stretches.sampleOf(IntStream.range(0, seeds.size()).filter(index -> hasRoom && isHeavy(starts[index])).flatMap(index -> IntStream.range(starts[index], starts[index + 1])));
-}
+    /** Names the groups that should stay with this owner. One that is short of memory lets go of anything. */
+    Sample sample(MemoryAccount memory) {
+        boolean hasRoom = memory.heldBytes() < 2 * memory.roomBytes();
+        int[] starts = IntStream.concat(
+                        seeds.stream().mapToInt(seed -> ShardFunction.groupOf(shardOf(seed))),
+                        IntStream.of(ShardFunction.GROUPS))
+                .toArray();
+        // A region that is larger than a group's part leaves the next groups empty. They count as searched with it.
+        return Stretches.sampleOf(IntStream.range(0, seeds.size())
+                .filter(index -> hasRoom && isHeavy(starts[index]))
+                .flatMap(index -> IntStream.range(starts[index], starts[index + 1])));
+    }
 
     private boolean isHeavy(int group) {
         return store.sizeOf(group) > (long) HEAVY_GROUP_PER_PORTION * portions.work();
@@ -85,5 +67,4 @@ return Stretches.sampleOf(IntStream.range(0, seeds.size()).filter(index -> hasRo
     private int shardOf(State state) {
         return store.shardOf(graph.codec().pack(state));
     }
-
 }

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.explore.shard.SenderLog;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.nio.ByteBuffer;
@@ -14,6 +13,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.SenderLog;
 import org.reachline.explore.shard.ShardExchange;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.ShardSnapshots;

@@ -1,11 +1,11 @@
 package org.reachline.explore.forward;
 
-import org.reachline.explore.shard.SenderLog;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.SenderLog;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
 

@@ -1,10 +1,10 @@
 package org.reachline.explore.group;
 
-import java.util.function.UnaryOperator;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
 import org.reachline.explore.shard.SpillFiles;
@@ -21,8 +21,10 @@ public interface RunFiles {
      */
     CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates);
 
-/** Does the same. The copy may be what {@code shorten} makes of the content, on another thread. Readers must take both forms alike. */
-default CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates, UnaryOperator<byte[]> shorten) { return secure(name, candidates); }
+    /** Does the same. The copy may be what {@code shorten} makes of the content, on another thread. Readers must take both forms alike. */
+    default CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates, UnaryOperator<byte[]> shorten) {
+        return secure(name, candidates);
+    }
 
     /** Returns the node that {@link #secure} would now ask first. */
     Optional<Peer> firstKeeper(List<Peer> candidates);

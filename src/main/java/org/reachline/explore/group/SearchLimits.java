@@ -25,10 +25,21 @@ public record SearchLimits(
         int mostMachinesInRounds,
         long aloneNanos,
         long surveyNanos,
-long settlingNanos, long gainlessNanos,
+        long settlingNanos,
+        long gainlessNanos,
         int freeSwaps,
         long forwardPathNanos,
         long traceMillis) {
     public static final SearchLimits DEFAULT = new SearchLimits(
-            8 << 20, 16 << 20, 20, 48, 150_000_000, 1_000_000_000, 300_000_000, 3_000_000_000L, 12, 3_000_000_000L, TraceAllowance.LEAST_MILLIS);
+            8 << 20,
+            16 << 20,
+            20,
+            48,
+            150_000_000,
+            1_000_000_000,
+            300_000_000,
+            3_000_000_000L,
+            12,
+            3_000_000_000L,
+            TraceAllowance.LEAST_MILLIS);
 }

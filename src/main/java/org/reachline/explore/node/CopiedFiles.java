@@ -1,6 +1,5 @@
 package org.reachline.explore.node;
 
-import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
@@ -72,10 +72,12 @@ final class CopiedFiles implements RunFiles {
     }
 
     @Override
-    public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) { return secure(name, candidates, UnaryOperator.identity()); }
+    public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) {
+        return secure(name, candidates, UnaryOperator.identity());
+    }
 
-@Override
-public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates, UnaryOperator<byte[]> shorten) {
+    @Override
+    public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates, UnaryOperator<byte[]> shorten) {
         List<Peer> elsewhere = displaced.get(name);
         if (elsewhere != null) {
             return secureDisplaced(name, elsewhere.reversed(), candidates)
@@ -87,7 +89,8 @@ public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates, 
             return synced.thenApply(_ -> List.of(transport.self()));
         }
         return synced.handleAsync(
-                        (_, _) -> folders.read(run, name).map(shorten)
+                        (_, _) -> folders.read(run, name)
+                                .map(shorten)
                                 .orElseThrow(() -> new UncheckedIOException(new IOException(
                                         name + " was lost or damaged on this node's disk before it was copied"))),
                         disk)

@@ -1,6 +1,5 @@
 package org.reachline.explore.shard;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.reachline.platform.memory.MemoryAccount;
 
 /**
@@ -29,7 +29,7 @@ public final class SenderLog {
     private static final long BYTES_PER_BATCH = 24;
 
     private final MemoryAccount memory;
-private final LongSupplier roomBytes;
+    private final LongSupplier roomBytes;
 
     /** The streams from each checkpoint to the next. The latest period comes first. */
     private final Deque<List<Stream>> periods = new ArrayDeque<>();
@@ -49,7 +49,9 @@ private final LongSupplier roomBytes;
     private record Stream(BitSet shards, List<byte[]> batches) {}
 
     /** {@code roomBytes} gives its owner's part of the memory that is still free. */
-public SenderLog(MemoryAccount memory, LongSupplier roomBytes) { this.memory = memory; this.roomBytes = roomBytes;
+    public SenderLog(MemoryAccount memory, LongSupplier roomBytes) {
+        this.memory = memory;
+        this.roomBytes = roomBytes;
     }
 
     /** The owner has a new map, and its next batches refer to no earlier one. */
@@ -115,9 +117,11 @@ public SenderLog(MemoryAccount memory, LongSupplier roomBytes) { this.memory = m
     }
 
     /** Whether it vouches for the last checkpoint that was noted. */
-public boolean isWhole() { return !periods.isEmpty() && !gainedShards; }
+    public boolean isWhole() {
+        return !periods.isEmpty() && !gainedShards;
+    }
 
-/** Keeps only so many periods. */
+    /** Keeps only so many periods. */
     public void keepLatest(int count) {
         while (periods.size() > count) {
             long bytes = periods.removeLast().stream()

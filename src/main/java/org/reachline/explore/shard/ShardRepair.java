@@ -18,9 +18,9 @@ public interface ShardRepair {
     }
 
     /** Says that other nodes take part, so that what speeds up a repair is worth keeping. */
-default void expectRepairs() {}
+    default void expectRepairs() {}
 
-/** Gives up any snapshot, count or repair that is under way. Its states stay, and so does what is outgoing. */
+    /** Gives up any snapshot, count or repair that is under way. Its states stay, and so does what is outgoing. */
     void resume();
 
     /**

@@ -20,9 +20,11 @@ public interface ShardSnapshots {
     }
 
     /** Returns the batches that the log lacks since a repair, on the same terms as {@link #snapshot()}. The caller adds them all to it. */
-default Iterator<byte[]> takeUnlogged() { return Collections.emptyIterator(); }
+    default Iterator<byte[]> takeUnlogged() {
+        return Collections.emptyIterator();
+    }
 
-/** Returns batches that take the place of the whole log in one checkpoint, on the same terms as {@link #snapshot()}. */
+    /** Returns batches that take the place of the whole log in one checkpoint, on the same terms as {@link #snapshot()}. */
     default Iterator<byte[]> inPlaceOfLog() {
         return Collections.emptyIterator();
     }

@@ -49,11 +49,13 @@ public interface StateSpace {
     Division divide(List<Sample> samples, int owners, byte[] currentFunction);
 
     /**
- * Returns the function with which some owners begin, in place of the one that hashes the whole marking. It may take a few tenths of a second.
- */
-default byte[] firstFunction(byte[] encoding, int owners, MemoryPool memory) { return new byte[0]; }
+     * Returns the function with which some owners begin, in place of the one that hashes the whole marking. It may take a few tenths of a second.
+     */
+    default byte[] firstFunction(byte[] encoding, int owners, MemoryPool memory) {
+        return new byte[0];
+    }
 
-/** Divides the markings before any work is known, by the {@link ShardSnapshots#weigh weights} of a checkpoint's owners, or by none
+    /** Divides the markings before any work is known, by the {@link ShardSnapshots#weigh weights} of a checkpoint's owners, or by none
      * if there are no states yet. Returns nothing if the shards may as well be dealt out in turn.
      */
     default Optional<Division> divideByWeight(List<Sample> weights) {

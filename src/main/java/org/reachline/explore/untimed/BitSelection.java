@@ -44,7 +44,9 @@ final class BitSelection {
 
     /** There is at least one sample. */
     BitSelection(List<Sample> samples) {
-        List<Content> contents = samples.stream().map(sample -> Cbor.read(sample.content(), Content.class)).toList();
+        List<Content> contents = samples.stream()
+                .map(sample -> Cbor.read(sample.content(), Content.class))
+                .toList();
         shape = contents.getFirst().shape();
         states = Longs.concat(contents.stream().map(Content::states).toArray(long[][]::new));
         count = states.length / shape.words();
@@ -56,7 +58,9 @@ final class BitSelection {
             }
         }
         double work = Math.max(1, count + sent[shape.stateBits()]);
-        workFactors = Arrays.stream(sent).mapToDouble(some -> 1 + COST_OF_SENDING * some / work).toArray();
+        workFactors = Arrays.stream(sent)
+                .mapToDouble(some -> 1 + COST_OF_SENDING * some / work)
+                .toArray();
     }
 
     /** The states have their hints. */
@@ -79,9 +83,11 @@ final class BitSelection {
         return new Sample(work, Cbor.write(new Content(shape, states, lowestChanges)));
     }
 
-    private static void countChange(StateWidths shape, long[] sources, int source, long[] targets, int target, int[] lowestChanges) {
+    private static void countChange(
+            StateWidths shape, long[] sources, int source, long[] targets, int target, int[] lowestChanges) {
         for (int word = 0; word < shape.words(); word++) {
-            long changed = (sources[source + word] ^ targets[target + word]) & -1L << (word == 0 ? shape.hintBits() : 0);
+            long changed =
+                    (sources[source + word] ^ targets[target + word]) & -1L << (word == 0 ? shape.hintBits() : 0);
             if (changed != 0) {
                 lowestChanges[word * Long.SIZE + Long.numberOfTrailingZeros(changed) - shape.hintBits()]++;
                 return;

@@ -51,12 +51,16 @@ final class Expansion {
     }
 
     /** Counts all that it has expanded so far as inherited. */
-void inheritOwn() { inherit(takeTallies()); }
+    void inheritOwn() {
+        inherit(takeTallies());
+    }
 
-/** Keeps only the counts of what it has expanded since {@link #inheritOwn}. */
-void dropInherited() { inherited = graph.newExpander().tallies(); }
+    /** Keeps only the counts of what it has expanded since {@link #inheritOwn}. */
+    void dropInherited() {
+        inherited = graph.newExpander().tallies();
+    }
 
-/** Takes away the counts of some states that are to be expanded again. */
+    /** Takes away the counts of some states that are to be expanded again. */
     void subtract(List<Tally> tallies) {
         inherit(tallies.stream()
                 .map(tally -> new Tally(

@@ -53,9 +53,8 @@ final class PackedHistory implements AutoCloseable {
     PackedHistory(MemoryPool pool, LongSupplier tableBytes) {
         baseMemory = new MemoryAccount(pool);
         logMemory = new MemoryAccount(pool);
-        sent = new SenderLog(
-                logMemory,
-                () -> (long) (logMemory.roomBytes() * Math.min(1, (double) tableBytes.getAsLong() / pool.usedBytes())));
+        sent = new SenderLog(logMemory, () ->
+                (long) (logMemory.roomBytes() * Math.min(1, (double) tableBytes.getAsLong() / pool.usedBytes())));
     }
 
     /** The owner has a new map. */
@@ -91,7 +90,9 @@ final class PackedHistory implements AutoCloseable {
     /** A batch of successors leaves for the owner with an index. */
     void recordSent(int owner, byte[] batch) {
         sent.add(owner, batch);
-        if (!sent.isWhole()) { close(); }
+        if (!sent.isWhole()) {
+            close();
+        }
     }
 
     /** Follows the map of a repair, whose further shards are empty. Returns nothing unless it is whole. */
@@ -102,13 +103,11 @@ final class PackedHistory implements AutoCloseable {
         return sent.since(1, lost).map(batches -> new Work(visited.iterator(), pending.iterator(), batches.iterator()));
     }
 
-    
-
     @Override
     public void close() {
         sent.keepLatest(0);
         visited = List.of();
-pending = List.of();
-baseMemory.close();
+        pending = List.of();
+        baseMemory.close();
     }
 }

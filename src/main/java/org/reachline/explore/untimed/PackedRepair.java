@@ -50,7 +50,7 @@ final class PackedRepair implements AutoCloseable {
         PENDING,
         VISITED,
         SENT,
-        
+
         LOST
     }
 
@@ -63,8 +63,6 @@ final class PackedRepair implements AutoCloseable {
         int keepNew(long[] states, int count);
 
         void addPending(long[] states, int count);
-
-        
     }
 
     /** The expansion has counted no state of the work. */
@@ -126,7 +124,7 @@ final class PackedRepair implements AutoCloseable {
                 tables.route(chunk, lostFirst(chunk, count));
                 stage = count == 0 ? Stage.LOST : stage;
             }
-            
+
             case LOST -> {
                 if (arrived.size() > 0) {
                     add(chunk, arrived.take(chunk, CHUNK_STATES));

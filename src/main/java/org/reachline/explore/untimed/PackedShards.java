@@ -1,11 +1,11 @@
 package org.reachline.explore.untimed;
 
-import java.util.Collections;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -72,14 +72,14 @@ final class PackedShards implements MemoryShards {
     private long expandedSinceSample;
 
     private @Nullable PackedRepair repair;
-private final PackedHistory history;
-private boolean expectsRepairs;
+    private final PackedHistory history;
+    private boolean expectsRepairs;
 
-/** The log begins anew with each attempt. After a repair it rests until the next checkpoint, which writes all states to it. */
-private boolean logLacksStates;
+    /** The log begins anew with each attempt. After a repair it rests until the next checkpoint, which writes all states to it. */
+    private boolean logLacksStates;
 
-/** Whether the history has had its chance to begin under the present map. */
-private boolean historyTried;
+    /** Whether the history has had its chance to begin under the present map. */
+    private boolean historyTried;
 
     /** What is outgoing under one map. */
     private record Routes(ShardMap map, int self, StateOutbox successors, StateOutbox known, StateOutbox pending) {
@@ -108,18 +108,18 @@ private boolean historyTried;
         routes = new Routes(shape, new ShardMap(new byte[0], new short[0]), -1);
         pending = new StateQueue(shape, memory);
         visited = new VisitedSet(shape, memory, seed);
-history = new PackedHistory(memory, this::memoryBytes);
+        history = new PackedHistory(memory, this::memoryBytes);
     }
 
     @Override
     public void assign(ShardMap map, int self) {
         BitSet before = routes.map().shardsOf(routes.self());
-BitSet after = map.shardsOf(self);
-boolean sameShards = Arrays.equals(map.function(), routes.map().function());
-boolean loses = sameShards ? !contains(after, before) : after.cardinality() < ShardMap.SHARDS;
-history.assign(map, loses, !sameShards || !contains(before, after));
-historyTried = false;
-if (visited.size() > 0 && loses) {
+        BitSet after = map.shardsOf(self);
+        boolean sameShards = Arrays.equals(map.function(), routes.map().function());
+        boolean loses = sameShards ? !contains(after, before) : after.cardinality() < ShardMap.SHARDS;
+        history.assign(map, loses, !sameShards || !contains(before, after));
+        historyTried = false;
+        if (visited.size() > 0 && loses) {
             visited.startSifting();
             unsiftedPending = pending.size();
         }
@@ -127,8 +127,9 @@ if (visited.size() > 0 && loses) {
         routes = new Routes(shape, map, self);
     }
 
-private static boolean contains(BitSet all, BitSet some) { return some.stream().allMatch(all::get); }
-
+    private static boolean contains(BitSet all, BitSet some) {
+        return some.stream().allMatch(all::get);
+    }
 
     @Override
     public void confine(SliceTree slices) {
@@ -195,18 +196,20 @@ private static boolean contains(BitSet all, BitSet some) { return some.stream().
     @Override
     public void beginRepair(BitSet lost) {
         log.clear();
-logLacksStates = true;
+        logLacksStates = true;
         PackedHistory.Work work = history.beginRepair(lost).orElseGet(() -> {
-    expansion.inheritOwn();
-    return PackedHistory.Work.ofAll(inPlaceOfLog(), pending.batches(codec));
-});
-expansion.dropInherited();
-// Successors may arrive before this owner is told to refire, so it begins at once.
-repair = new PackedRepair(new RepairedTables(), lost, work, graph, routes.map(), expansion, memory);
-}
+            expansion.inheritOwn();
+            return PackedHistory.Work.ofAll(inPlaceOfLog(), pending.batches(codec));
+        });
+        expansion.dropInherited();
+        // Successors may arrive before this owner is told to refire, so it begins at once.
+        repair = new PackedRepair(new RepairedTables(), lost, work, graph, routes.map(), expansion, memory);
+    }
 
-@Override
-public void expectRepairs() { expectsRepairs = true; }
+    @Override
+    public void expectRepairs() {
+        expectsRepairs = true;
+    }
 
     @Override
     public void refire(int checkpointsBack) {}
@@ -234,7 +237,6 @@ public void expectRepairs() { expectsRepairs = true; }
 
     private final class RepairedTables implements PackedRepair.Tables {
 
-
         @Override
         public void route(long[] successors, int count) {
             addSuccessors(successors, count);
@@ -246,16 +248,18 @@ public void expectRepairs() { expectsRepairs = true; }
         }
 
         @Override
-        public void addPending(long[] own, int count) { pending.add(own, count); }
-
-
+        public void addPending(long[] own, int count) {
+            pending.add(own, count);
+        }
     }
 
     @Override
     public boolean expand() {
         endRepair();
-if (expectsRepairs && !historyTried) { keepHistory(); }
-boolean any = pending.size() > 0;
+        if (expectsRepairs && !historyTried) {
+            keepHistory();
+        }
+        boolean any = pending.size() > 0;
         for (int work = 0; work < portions.work() && pending.size() > 0; ) {
             int count = pending.take(chunk, Math.min(CHUNK_STATES, portions.work()));
             for (int done = 0; done < count; ) {
@@ -271,13 +275,15 @@ boolean any = pending.size() > 0;
     }
 
     /** All states that were moved or restored have arrived by now. */
-private void keepHistory() {
-    historyTried = true;
-    long bytes = (visited.size() + pending.size()) * shape.bytes();
-    if (!history.isWhole() && history.begin(bytes, inPlaceOfLog(), pending.batches(codec))) { expansion.inheritOwn(); }
-}
+    private void keepHistory() {
+        historyTried = true;
+        long bytes = (visited.size() + pending.size()) * shape.bytes();
+        if (!history.isWhole() && history.begin(bytes, inPlaceOfLog(), pending.batches(codec))) {
+            expansion.inheritOwn();
+        }
+    }
 
-private void takeInEarly(StateBuffer crowded) {
+    private void takeInEarly(StateBuffer crowded) {
         addSuccessors(crowded.words(), crowded.length() / shape.words());
         crowded.setLength(0);
         crowds.take(Math.max(0, routes.successors().bytesToLeave() - crowds.heldBytes()));
@@ -346,7 +352,10 @@ private void takeInEarly(StateBuffer crowded) {
             talliesLeave = false;
             outlet.send(routes.map().owners()[0], BatchCodec.write(expansion.takeTallies()));
         }
-        routes.successors().drain((owner, batch) -> { history.recordSent(owner, batch); outlet.send(owner, batch); });
+        routes.successors().drain((owner, batch) -> {
+            history.recordSent(owner, batch);
+            outlet.send(owner, batch);
+        });
         routes.known().drain(outlet);
         routes.pending().drain(outlet);
         if (crowds.heldBytes() > 0) {
@@ -366,14 +375,14 @@ private void takeInEarly(StateBuffer crowded) {
     }
 
     @Override
-public Iterator<byte[]> takeUnlogged() {
-    boolean any = logLacksStates;
-    logLacksStates = false;
-    return any ? inPlaceOfLog() : Collections.emptyIterator();
-}
+    public Iterator<byte[]> takeUnlogged() {
+        boolean any = logLacksStates;
+        logLacksStates = false;
+        return any ? inPlaceOfLog() : Collections.emptyIterator();
+    }
 
-@Override
-public Iterator<byte[]> inPlaceOfLog() {
+    @Override
+    public Iterator<byte[]> inPlaceOfLog() {
         VisitedSet.Reading reading = visited.new Reading();
         StateLog whole = new StateLog(shape, portions.batchBytes());
         return new AbstractIterator<>() {
@@ -471,7 +480,7 @@ public Iterator<byte[]> inPlaceOfLog() {
             repair.close();
         }
         history.close();
-crowds.close();
+        crowds.close();
         visited.close();
         pending.close();
     }

@@ -1,9 +1,9 @@
 package org.reachline.explore.worker;
 
-import org.reachline.explore.group.SearchEnvironment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.reachline.explore.group.SearchEnvironment;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.KeptShards;
 
@@ -12,8 +12,8 @@ import org.reachline.explore.message.KeptShards;
  * the attempt, so that the next can make up for the batches that a fault has cost. Used by that worker's thread.
  */
 final class BatchLinks {
-/** The batches that a node's workers keep to send again take at most one part in so many of its memory. */
-private static final int MEMORY_PER_RESENT_BYTE = 32;
+    /** The batches that a node's workers keep to send again take at most one part in so many of its memory. */
+    private static final int MEMORY_PER_RESENT_BYTE = 32;
 
     /** About what a batch takes on the heap besides its content. */
     private static final int BYTES_PER_BATCH = 64;
@@ -65,6 +65,9 @@ private static final int MEMORY_PER_RESENT_BYTE = 32;
         return new KeptShards.BatchCounts(sent.clone(), inbox.received(), forgotten.clone());
     }
 
-/** Returns how much of what it has sent a worker on a node may keep. */
-static long resendBytes(SearchEnvironment node) { return Math.min(node.limits().resendBytes(), node.memory().limitBytes() / MEMORY_PER_RESENT_BYTE / node.mostThreads()); }
+    /** Returns how much of what it has sent a worker on a node may keep. */
+    static long resendBytes(SearchEnvironment node) {
+        return Math.min(
+                node.limits().resendBytes(), node.memory().limitBytes() / MEMORY_PER_RESENT_BYTE / node.mostThreads());
+    }
 }

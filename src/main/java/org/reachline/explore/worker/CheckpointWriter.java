@@ -1,7 +1,5 @@
 package org.reachline.explore.worker;
 
-import org.reachline.explore.shard.MemoryShards;
-import org.reachline.explore.shard.ShardSnapshots;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
@@ -10,6 +8,8 @@ import java.util.function.LongSupplier;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.shard.ShardSnapshots;
 
 /**
  * Saves one worker's part of one checkpoint: its log so far, and a snapshot. The worker holds only until the files are
@@ -21,7 +21,7 @@ final class CheckpointWriter {
     private final FileSeries log;
     private final FileSeries snapshot;
     private final Iterator<byte[]> unlogged;
-private final Iterator<byte[]> batches;
+    private final Iterator<byte[]> batches;
     private final Iterator<byte[]> inPlaceOfLog;
     private final boolean withoutLog;
     private final int threads;
@@ -35,7 +35,8 @@ private final Iterator<byte[]> batches;
             int checkpoint,
             FileSeries log,
             FileSeries snapshot,
-            ShardSnapshots shards, boolean copied,
+            ShardSnapshots shards,
+            boolean copied,
             int threads,
             List<SearchParty> owners,
             Consumer<Note> notes,
@@ -46,9 +47,12 @@ private final Iterator<byte[]> batches;
         this.log = log;
         this.snapshot = snapshot;
         unlogged = Iterators.transform(shards.takeUnlogged(), BatchFile::uncompressed);
-// Compressing takes as long as all else. The search need not wait for that if the copies are compressed, unless it lives on its disk.
-batches = copied && shards instanceof MemoryShards ? shards.snapshot(BatchFile::uncompressed) : shards.snapshot(batch -> BatchFile.of(batch, copied));
-inPlaceOfLog = Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed);
+        // Compressing takes as long as all else. The search need not wait for that if the copies are compressed, unless
+        // it lives on its disk.
+        batches = copied && shards instanceof MemoryShards
+                ? shards.snapshot(BatchFile::uncompressed)
+                : shards.snapshot(batch -> BatchFile.of(batch, copied));
+        inPlaceOfLog = Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed);
         withoutLog = log.broken();
         this.threads = threads;
         this.owners = owners;
@@ -66,11 +70,13 @@ inPlaceOfLog = Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompresse
             return false;
         }
         if (unlogged.hasNext()) {
-    boolean possible = !log.congested();
-    if (possible) { log.write(unlogged.next()); }
-    return possible;
-}
-if (batches.hasNext()) {
+            boolean possible = !log.congested();
+            if (possible) {
+                log.write(unlogged.next());
+            }
+            return possible;
+        }
+        if (batches.hasNext()) {
             snapshot.write(batches.next());
             return true;
         }

@@ -1,12 +1,11 @@
 package org.reachline.explore.worker;
 
-import org.reachline.explore.group.FileFinder;
-import com.google.common.collect.Iterators;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.FileFinder;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Note;
@@ -58,12 +57,13 @@ final class OwnerFiles implements AutoCloseable {
         extendLog(shards, true);
         shards.weigh().ifPresent(weights -> notes.accept(new Note.Weighed(weights)));
         String prefix = new CheckpointId(session.attempt(), order.checkpoint()).snapshotPrefix(seat.number());
-        
+
         writer = new CheckpointWriter(
                 order.checkpoint(),
                 log,
                 new FileSeries(session, worker, prefix),
-                shards, !session.isAlone(owners),
+                shards,
+                !session.isAlone(owners),
                 threads,
                 owners,
                 notes,
@@ -71,13 +71,20 @@ final class OwnerFiles implements AutoCloseable {
     }
 
     /** Returns the reader of this owner's share of a checkpoint's files. See {@link CheckpointReader} for the arguments. */
-StateReader load(WaveOrder.Load order, Consumer<byte[]> shards, boolean needed, List<SearchParty> owners) {
-return new CheckpointReader(shards, needed, new FileFinder(session, worker, order.patience(), SearchParty.nodesOf(owners)),
-order.readings().stream().filter(reading -> reading.worker() == seat.number()).map(WaveOrder.Reading::file).toList(), notes);
-}
+    StateReader load(WaveOrder.Load order, Consumer<byte[]> shards, boolean needed, List<SearchParty> owners) {
+        return new CheckpointReader(
+                shards,
+                needed,
+                new FileFinder(session, worker, order.patience(), SearchParty.nodesOf(owners)),
+                order.readings().stream()
+                        .filter(reading -> reading.worker() == seat.number())
+                        .map(WaveOrder.Reading::file)
+                        .toList(),
+                notes);
+    }
 
-@Override
-public void close() {
+    @Override
+    public void close() {
         log.deleteUnsecured();
     }
 }

@@ -11,8 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
-import org.reachline.explore.group.FileFinder;
-import org.reachline.explore.group.SearchEnvironment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Note;
@@ -28,7 +26,6 @@ import org.reachline.explore.shard.ShardSnapshots;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.worker.Timekeeper.Activity;
-import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.part.GraphManifest;
@@ -37,7 +34,6 @@ import org.reachline.states.part.GraphManifest;
 final class ShardOwner implements AutoCloseable {
     /** A flush comes before the first epoch of its attempt. */
     private static final int FLUSH_EPOCH = 0;
-
 
     private final SearchSession session;
     private final Actor worker;
@@ -76,7 +72,6 @@ final class ShardOwner implements AutoCloseable {
 
     /** Whether lost shards are being made again. */
     private boolean repairing;
-
 
     /** Makes the owner of a worker that joins, with new tables. */
     static ShardOwner joining(
@@ -161,7 +156,12 @@ final class ShardOwner implements AutoCloseable {
                 }
             }
             case WaveOrder.Refire refire -> requireNonNull(surviving).refire(refire.restored());
-            case WaveOrder.Load load -> reader = files.load(load, repairing ? requireNonNull(surviving).shards::restoreLost : forward()::absorb, !repairing, exchange.owners());
+            case WaveOrder.Load load ->
+                reader = files.load(
+                        load,
+                        repairing ? requireNonNull(surviving).shards::restoreLost : forward()::absorb,
+                        !repairing,
+                        exchange.owners());
             case WaveOrder.LoadParts(GraphManifest graph) ->
                 reader = new PartReader(
                         session.environment(),
@@ -261,8 +261,6 @@ final class ShardOwner implements AutoCloseable {
             rounds.obey(next != WaveOrder.Phase.EXPAND);
         }
     }
-
-
 
     /** Does the next part of a round. Passing a stage on comes before taking batches in, since others wait for it. */
     private long keepInStep(RoundKeeper step, BatchExchange batches) {
@@ -399,7 +397,7 @@ final class ShardOwner implements AutoCloseable {
             int size = order.owners().size();
             // The letters of a search backwards are of no use to a later attempt, which goes on from the count.
             boolean forward = shards instanceof Shards;
-boolean shared = forward && surviving != null && !session.isAlone(order.owners());
+            boolean shared = forward && surviving != null && !session.isAlone(order.owners());
             BatchLinks links = new BatchLinks(size, self, shared ? BatchLinks.resendBytes(session.environment()) : 0);
             if (surviving != null && forward) {
                 surviving.beginEpoch(order, links, shared);
@@ -429,7 +427,6 @@ boolean shared = forward && surviving != null && !session.isAlone(order.owners()
         waiting.forEach(this::accept);
     }
 
-
     private void flush(WaveOrder.Flush order, SurvivingTables tables) {
         tables.noteSearched();
         tables.absorbArrived();
@@ -449,7 +446,8 @@ boolean shared = forward && surviving != null && !session.isAlone(order.owners()
 
     private void repair(WaveOrder.Repair order, SurvivingTables tables) {
         BitSet lost = BitSet.valueOf(order.lost());
-tables.keepOnly(order.assignment().map().shardsOf(order.assignment().owners().indexOf(seat)), lost);
+        tables.keepOnly(
+                order.assignment().map().shardsOf(order.assignment().owners().indexOf(seat)), lost);
         assign(order.assignment());
         tables.shards.beginRepair(lost);
         repairing = true;
@@ -466,14 +464,14 @@ tables.keepOnly(order.assignment().map().shardsOf(order.assignment().owners().in
     /** Takes the place of {@link #close} if it returns tables, which it then gives up. */
     @Nullable
     SurvivingTables park() {
-        if (!hasTablesToKeep() || (shards instanceof BackwardShards backward && !SurvivingTables.turnsForward(backward))) {
+        if (!hasTablesToKeep()
+                || (shards instanceof BackwardShards backward && !SurvivingTables.turnsForward(backward))) {
             return null;
         }
         scout.close();
         files.close();
         return surviving;
     }
-
 
     /** Most orders on a small graph are done at once, and answered by the same wave. */
     private void take(List<SetOrder> orders) {
@@ -486,7 +484,6 @@ tables.keepOnly(order.assignment().map().shardsOf(order.assignment().owners().in
         }
     }
 
-
     private void save(WaveOrder.Save order, List<SearchParty> owners) {
         if (owning) {
             noteCheckpoint(new CheckpointId(session.attempt(), order.checkpoint()));
@@ -494,11 +491,14 @@ tables.keepOnly(order.assignment().map().shardsOf(order.assignment().owners().in
         }
     }
 
+    private void noteCheckpoint(CheckpointId checkpoint) {
+        if (surviving != null) {
+            surviving.noteSaved(checkpoint);
+        }
+    }
 
-    private void noteCheckpoint(CheckpointId checkpoint) { if (surviving != null) { surviving.noteSaved(checkpoint); } }
-
-@Override
-public void close() {
+    @Override
+    public void close() {
         scout.close();
         shards.close();
         files.close();

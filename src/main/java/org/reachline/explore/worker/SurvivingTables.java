@@ -1,7 +1,5 @@
 package org.reachline.explore.worker;
 
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.explore.shard.BackwardShards;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -21,11 +19,13 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchPast;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.message.WaveReport;
+import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.ShardRepair;
 import org.reachline.explore.shard.SightingLog;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.failure.NoVerdictException;
 
 /**
  * One worker's tables in memory, with all that a later attempt must know to go on with them. They stay with the thread that made them, which
@@ -48,7 +48,7 @@ final class SurvivingTables implements AutoCloseable {
     private BitSet whole = new BitSet();
 
     private boolean shared;
-private boolean searched;
+    private boolean searched;
     private long busyNanos;
 
     SurvivingTables(MemoryShards shards, byte[] encoding) {
@@ -66,8 +66,11 @@ private boolean searched;
     }
 
     /** {@code withOthers} says whether another node could go on with the search. */
-void beginEpoch(WaveOrder.Assign next, BatchLinks nextLinks, boolean withOthers) { shared = withOthers;
-if (shared) { shards.expectRepairs(); }
+    void beginEpoch(WaveOrder.Assign next, BatchLinks nextLinks, boolean withOthers) {
+        shared = withOthers;
+        if (shared) {
+            shards.expectRepairs();
+        }
         if (assignment == null
                 || !Arrays.equals(assignment.map().function(), next.map().function())) {
             whole.clear();
@@ -92,7 +95,11 @@ if (shared) { shards.expectRepairs(); }
     }
 
     void noteSaved(CheckpointId checkpoint) {
-        if (shared) { contained.add(checkpoint); saved.addFirst(checkpoint); shards.noteCheckpoint(); }
+        if (shared) {
+            contained.add(checkpoint);
+            saved.addFirst(checkpoint);
+            shards.noteCheckpoint();
+        }
     }
 
     /** The lost shards have been loaded from a checkpoint, if there is one. */
@@ -147,7 +154,9 @@ if (shared) { shards.expectRepairs(); }
     }
 
     /** Drops all that is outgoing, and all states but those of its next shards that are not lost, which it holds whole. It may look at every state. */
-    void keepOnly(BitSet next, BitSet lost) { BitSet kept = (BitSet) next.clone(); kept.andNot(lost);
+    void keepOnly(BitSet next, BitSet lost) {
+        BitSet kept = (BitSet) next.clone();
+        kept.andNot(lost);
         BitSet lacking = (BitSet) kept.clone();
         lacking.andNot(whole);
         checkState(lacking.isEmpty(), "a worker is assigned shards that it does not hold");
@@ -164,9 +173,15 @@ if (shared) { shards.expectRepairs(); }
     }
 
     /** Gives shards that are judging their forward tables back, and returns whether it could. */
-static boolean turnsForward(BackwardShards backward) { try { return backward.turnForward(); } catch (NoVerdictException lackOfMemory) { return false; } }
+    static boolean turnsForward(BackwardShards backward) {
+        try {
+            return backward.turnForward();
+        } catch (NoVerdictException lackOfMemory) {
+            return false;
+        }
+    }
 
-private void dropOutgoing() {
+    private void dropOutgoing() {
         while (shards.hasOutgoing()) {
             Interruption.poll();
             shards.drain((_, _) -> {});

@@ -1,18 +1,18 @@
 package org.reachline.explore.worker;
 
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.Arrays;
 import org.reachline.explore.message.TimeAccount;
 
 /** Divides one owner's time into a {@link TimeAccount}. Used by that worker's thread. */
 final class Timekeeper {
     private final long[] nanos = new long[Activity.values().length];
     private final LongSupplier clock;
-private final BooleanSupplier owning;
-private final BooleanSupplier searching;
-private Activity present = Activity.WAITING;
-private long lastNanos;
+    private final BooleanSupplier owning;
+    private final BooleanSupplier searching;
+    private Activity present = Activity.WAITING;
+    private long lastNanos;
     private long unsurveyedNanos;
 
     enum Activity {
@@ -25,15 +25,26 @@ private long lastNanos;
     }
 
     /** Time in which the owner is not told to search, as while shards move, says nothing of its speed. */
-Timekeeper(LongSupplier clock, BooleanSupplier owning, BooleanSupplier searching) { this.clock = clock; this.owning = owning; this.searching = searching; lastNanos = clock.getAsLong(); }
+    Timekeeper(LongSupplier clock, BooleanSupplier owning, BooleanSupplier searching) {
+        this.clock = clock;
+        this.owning = owning;
+        this.searching = searching;
+        lastNanos = clock.getAsLong();
+    }
 
-/** Turns to another activity. */
-void spend(Activity next) { if (next != present) { charge(); present = next; } }
+    /** Turns to another activity. */
+    void spend(Activity next) {
+        if (next != present) {
+            charge();
+            present = next;
+        }
+    }
 
     /** Gives all the time since the last call to the present activity. */
     @SuppressWarnings("EnumOrdinal") // It indexes an array.
-    void charge() { long nowNanos = clock.getAsLong();
-Activity activity = owning.getAsBoolean() ? present : Activity.IDLE;
+    void charge() {
+        long nowNanos = clock.getAsLong();
+        Activity activity = owning.getAsBoolean() ? present : Activity.IDLE;
         nanos[activity.ordinal()] += nowNanos - lastNanos;
         unsurveyedNanos += searching.getAsBoolean() && (activity == Activity.SEARCHING || activity == Activity.BATCHES)
                 ? nowNanos - lastNanos

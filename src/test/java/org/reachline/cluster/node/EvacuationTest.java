@@ -83,22 +83,23 @@ class EvacuationTest {
     }
 
     @Test
-void aGroupThatHasJustDroppedASlowMemberBearsTheNextForAWhile() {
-    Simulation large = Simulation.settled(22);
-    large.submit("ann", options(16), List.of(SimulatedTask.of(0, 1e9)));
-    large.time.pass(15_000);
-    for (int spell = 0; spell < 2; spell++) {
-        setSpeed(large.node(large.attempts.getLast().spec.members().getLast().peer()), 0.3);
-        large.time.pass(4_000);
+    void aGroupThatHasJustDroppedASlowMemberBearsTheNextForAWhile() {
+        Simulation large = Simulation.settled(22);
+        large.submit("ann", options(16), List.of(SimulatedTask.of(0, 1e9)));
+        large.time.pass(15_000);
+        for (int spell = 0; spell < 2; spell++) {
+            setSpeed(
+                    large.node(large.attempts.getLast().spec.members().getLast().peer()), 0.3);
+            large.time.pass(4_000);
+        }
+        assertThat(large.attempts).hasSize(2);
+
+        large.time.pass(6_000);
+        assertThat(large.attempts).hasSize(3);
     }
-    assertThat(large.attempts).hasSize(2);
 
-    large.time.pass(6_000);
-    assertThat(large.attempts).hasSize(3);
-}
-
-@ParameterizedTest
-@CsvSource({"6, 1", "14, 2"})
+    @ParameterizedTest
+    @CsvSource({"6, 1", "14, 2"})
     void aSpreadSearchBearsAMildSlowSpellUnlessItLasts(int slowSeconds, int attempts) {
         start(3, SimulatedTask.of(0, 2e8));
         SimulatedNode slow = memberBeside(cluster.attempts.getLast());

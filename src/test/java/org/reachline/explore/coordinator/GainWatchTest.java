@@ -20,7 +20,7 @@ class GainWatchTest {
         assertThat(watch.wantsOneOwner(1_000, 99)).isFalse();
 
         watch.restart(500, 0);
-watch.observe(1, 1_000, 400);
+        watch.observe(1, 1_000, 400);
         assertThat(watch.wantsOneOwner(1_000, 400)).isFalse();
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.explore.shard.SenderLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.reachline.explore.shard.SenderLog;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.ShardRepair;
 import org.reachline.explore.shard.Shards;
@@ -265,5 +265,7 @@ class SenderLogTest {
         }
     }
 
-private static SenderLog logOn(MemoryAccount memory) { return new SenderLog(memory, memory::shareOfRoomBytes); }
+    private static SenderLog logOn(MemoryAccount memory) {
+        return new SenderLog(memory, memory::shareOfRoomBytes);
+    }
 }

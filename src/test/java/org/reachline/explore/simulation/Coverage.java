@@ -25,7 +25,6 @@ import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.tables.BatchKinds;
-import org.reachline.platform.transport.Peer;
 import org.reachline.property.SetOperation;
 
 /** Notes which parts of the protocol a simulation has reached, and requires that no worker is asked to join twice. */
@@ -122,7 +121,6 @@ final class Coverage {
             reached.add(feature);
         }
     }
-
 
     /** Sees the messages between nodes. */
     void sending(Envelope envelope) {

@@ -29,11 +29,14 @@ class GroupSizeTest {
             SearchSimulation world = worldOf(seed, 4, Duration.ofSeconds(3).toNanos());
             world.spreads = false;
             Exploration search = world.startCalmly(world.peers, List.of());
-            world.timeline.runUntil(() -> world.coverage.reached.contains(Coverage.Feature.SHRANK), Duration.ofHours(1));
+            world.timeline.runUntil(
+                    () -> world.coverage.reached.contains(Coverage.Feature.SHRANK), Duration.ofHours(1));
 
             assertThat(world.coverage.reached).contains(Coverage.Feature.GREW, Coverage.Feature.SHRANK);
             assertThat(search.progress().usefulCores()).isOne();
-            assertThat(search.progress().frontier()).as("wide enough for all nodes").isGreaterThan(12);
+            assertThat(search.progress().frontier())
+                    .as("wide enough for all nodes")
+                    .isGreaterThan(12);
             world.awaitRightOutcome(search);
         }
     }
@@ -52,9 +55,14 @@ class GroupSizeTest {
 
     private static SearchSimulation worldOf(long seed, int statesPerOwner, long gainlessNanos) {
         SearchSimulation world = new SearchSimulation(seed, GRID, 0, 3);
-        world.limits = new SearchLimits(1 << 16, 1 << 16, 4, 4, 0, Duration.ofSeconds(1).toNanos(), 0, gainlessNanos, 6, 0, Long.MAX_VALUE);
+        world.limits = new SearchLimits(
+                1 << 16, 1 << 16, 4, 4, 0, Duration.ofSeconds(1).toNanos(), 0, gainlessNanos, 6, 0, Long.MAX_VALUE);
         world.space = new SmallSpace(
-                new PackedSpace(GRID, new PackedGraphs(GRID, Store.NONE), new WorkLimits(8, 256)), statesPerOwner, 0, false, (_, _) -> Optional.empty());
+                new PackedSpace(GRID, new PackedGraphs(GRID, Store.NONE), new WorkLimits(8, 256)),
+                statesPerOwner,
+                0,
+                false,
+                (_, _) -> Optional.empty());
         world.checkpointMillis = Duration.ofDays(1).toMillis();
         return world;
     }

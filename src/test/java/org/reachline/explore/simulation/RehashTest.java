@@ -66,7 +66,8 @@ class RehashTest {
         """));
         for (long seed = 0; seed < 12; seed++) {
             SearchSimulation world = new SearchSimulation(seed, grid, 0, 3);
-            world.limits = new SearchLimits(1 << 16, 1 << 16, 4, 4, 0, 1_000_000, 0, Long.MAX_VALUE, 6, 0, Long.MAX_VALUE);
+            world.limits =
+                    new SearchLimits(1 << 16, 1 << 16, 4, 4, 0, 1_000_000, 0, Long.MAX_VALUE, 6, 0, Long.MAX_VALUE);
             world.space = new SmallSpace(
                     new PackedSpace(grid, new PackedGraphs(grid, Store.NONE), new WorkLimits(8, 256)),
                     4,

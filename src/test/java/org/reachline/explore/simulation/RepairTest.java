@@ -468,7 +468,6 @@ class RepairTest {
         assertThat(divided).isGreaterThanOrEqualTo(SEEDS);
     }
 
-
     /** With even seeds there is no checkpoint, so that only the tables can save it any work. */
     @ParameterizedTest
     @EnumSource(names = {"SETS", "FREE_SETS", "ZONES"})

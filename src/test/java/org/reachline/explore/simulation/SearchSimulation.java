@@ -48,9 +48,9 @@ final class SearchSimulation {
     long checkpointMillis;
 
     /** Whether an attempt that is started calmly is told to use its whole group. */
-boolean spreads = true;
+    boolean spreads = true;
 
-/** While this holds, half of all bundles of batches are lost. */
+    /** While this holds, half of all bundles of batches are lost. */
     boolean losesBatches;
 
     /** A test may replace them before it starts an attempt. */
@@ -103,9 +103,10 @@ boolean spreads = true;
                 free ? 0 : Integer.MAX_VALUE,
                 timeline.delayNanos(100),
                 timeline.delayNanos(1000),
-// Simulated work takes no processor time, so no speed shows, and no group that is judged gains.
-0,
-seed % 16 == 9 ? TimeUnit.SECONDS.toNanos(2) : Long.MAX_VALUE, Integer.MAX_VALUE,
+                // Simulated work takes no processor time, so no speed shows, and no group that is judged gains.
+                0,
+                seed % 16 == 9 ? TimeUnit.SECONDS.toNanos(2) : Long.MAX_VALUE,
+                Integer.MAX_VALUE,
                 seed % 3 == 0 ? 0 : SearchLimits.DEFAULT.forwardPathNanos(),
                 Long.MAX_VALUE);
         int machines = 1 + random.nextInt(nodeCount);
@@ -137,7 +138,12 @@ seed % 16 == 9 ? TimeUnit.SECONDS.toNanos(2) : Long.MAX_VALUE, Integer.MAX_VALUE
     Exploration startCalmly(List<Peer> group, List<Peer> spares, PastFaults faults) {
         faultsLeft = 0;
         CheckOptions options = new CheckOptions(
-                false, CheckOptions.Method.EXPLORE, spreads ? group.size() : 0, Long.MAX_VALUE, false, checkpointMillis);
+                false,
+                CheckOptions.Method.EXPLORE,
+                spreads ? group.size() : 0,
+                Long.MAX_VALUE,
+                false,
+                checkpointMillis);
         List<Assignment.Member> members =
                 group.stream().map(peer -> new Assignment.Member(peer, 1)).toList();
         attempt++;

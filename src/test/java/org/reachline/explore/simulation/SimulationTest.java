@@ -380,14 +380,14 @@ class SimulationTest {
     }
 
     @Test
-    
     void judgingOnOneDiskEndsWithinTheHourOnLittleCredit() {
         Task task = withClaims(4 * 100_148);
         SearchSimulation world = new SearchSimulation(100_148, task, bytesPerState(task, 7), 3, true, true);
         world.lastResort = true;
         world.checkpointMillis = 200;
 
-        Exploration search = world.startCalmly(world.peers.subList(0, 1), world.peers.subList(1, 3)); world.timeline.runUntil(search.outcome()::isDone, Duration.ofHours(1));
+        Exploration search = world.startCalmly(world.peers.subList(0, 1), world.peers.subList(1, 3));
+        world.timeline.runUntil(search.outcome()::isDone, Duration.ofHours(1));
 
         assertThat(search.outcome()).as("the answer within the hour").isDone();
         world.awaitRightOutcome(search);

@@ -254,7 +254,17 @@ class TraceMemoryTest {
         if (!roomReturns) {
             // A simulation's own limits would wait for that room for ever.
             world.limits = new SearchLimits(
-                    1 << 10, 1 << 12, 4, 4, 0, 1_000_000, 0, Long.MAX_VALUE, SearchLimits.DEFAULT.freeSwaps(), 0, Long.MAX_VALUE);
+                    1 << 10,
+                    1 << 12,
+                    4,
+                    4,
+                    0,
+                    1_000_000,
+                    0,
+                    Long.MAX_VALUE,
+                    SearchLimits.DEFAULT.freeSwaps(),
+                    0,
+                    Long.MAX_VALUE);
         }
         Exploration exploration = world.startCalmly(world.peers, List.of());
         MemoryAccount ballast =

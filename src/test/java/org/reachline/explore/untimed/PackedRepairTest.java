@@ -1,18 +1,18 @@
 package org.reachline.explore.untimed;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.IntSupplier;
-import java.util.Map;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.explore.forward.Owners.deliverAll;
 import static org.reachline.explore.forward.Owners.takeTurn;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.forward.Owners;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
@@ -63,7 +63,8 @@ class PackedRepairTest {
                 int owner = random.nextInt(OWNERS);
                 switch (random.nextInt(5)) {
                     case 0 -> group.move(drawMap(random, LowBitsHash.function(random.nextInt(3, 9))));
-                    case 1 -> group.move(group.dealing(owner, () -> random.nextBoolean() ? owner : (owner + 1) % OWNERS));
+                    case 1 ->
+                        group.move(group.dealing(owner, () -> random.nextBoolean() ? owner : (owner + 1) % OWNERS));
                     default -> group.lose(owner, group.dealing(owner, () -> random.nextInt(OWNERS)));
                 }
             }
@@ -152,7 +153,11 @@ class PackedRepairTest {
         Share finish() {
             while (takeTurn(owners)) {}
             Share share = Owners.tally(owners)
-                    .toShare(COUNTERS.model().configurations().getFirst().transitions().size());
+                    .toShare(COUNTERS.model()
+                            .configurations()
+                            .getFirst()
+                            .transitions()
+                            .size());
             owners.forEach(Shards::close);
             assertThat(memory.usedBytes()).isZero();
             return share;

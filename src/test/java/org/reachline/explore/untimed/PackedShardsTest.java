@@ -107,17 +107,17 @@ class PackedShardsTest {
     }
 
     @Test
-void aLargeSearchBeginsWithSuchBitsAndASmallOneWithAll() {
-    PackedSpace large = rings(12);
-    PackedSpace small = rings(3);
-    byte[] first = large.firstFunction(large.chooseEncoding(), 2, memory);
+    void aLargeSearchBeginsWithSuchBitsAndASmallOneWithAll() {
+        PackedSpace large = rings(12);
+        PackedSpace small = rings(3);
+        byte[] first = large.firstFunction(large.chooseEncoding(), 2, memory);
 
-    assertThat(small.firstFunction(small.chooseEncoding(), 2, memory)).isEmpty();
-    assertThat(memory.usedBytes()).isZero();
-    assertThat(bytesSent(large, first)).isLessThan(bytesSent(large, new byte[0]) * 3 / 4);
-}
+        assertThat(small.firstFunction(small.chooseEncoding(), 2, memory)).isEmpty();
+        assertThat(memory.usedBytes()).isZero();
+        assertThat(bytesSent(large, first)).isLessThan(bytesSent(large, new byte[0]) * 3 / 4);
+    }
 
-private long bytesSent(PackedSpace space, byte[] function) {
+    private long bytesSent(PackedSpace space, byte[] function) {
         open(space, space.chooseEncoding());
         owners.clear();
         owners.addAll(seats.subList(0, 2));

@@ -124,7 +124,6 @@ public final class Leader {
             metrics.review();
             catalog.noteWorkers(scheduler.workers());
             Set<String> appointed = catalog.appointed();
-            scheduler.noteAppointed(appointed);
             // The operator cannot know whom to restart with another retention, if appointed members count too.
             List<Peer> named = lead.catalogMembers().get().stream()
                     .filter(member -> !appointed.contains(member.name()))

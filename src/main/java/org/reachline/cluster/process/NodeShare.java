@@ -18,7 +18,7 @@ record NodeShare(int threads, long memoryBytes) {
     static NodeShare of(LocalClusterLayout layout) {
         long fairBytes = Math.max(
                 LEAST_MEMORY_BYTES, (long) (USABLE_MEMORY * Machine.memoryBytes() / layout.nodes()) - OVERHEAD_BYTES);
-        // With five members, three mostly take no work.
+        // With five members, a single job gets all nodes but three, and is still to have all cores.
         int working = layout.members() == 5 ? layout.nodes() - 3 : layout.nodes();
         int fairThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / working);
         return new NodeShare(

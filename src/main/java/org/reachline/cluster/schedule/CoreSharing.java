@@ -3,6 +3,7 @@ package org.reachline.cluster.schedule;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -79,11 +80,19 @@ final class CoreSharing {
                 .filter(attempt -> attempt.closesItsNodes(nowMillis))
                 .flatMap(attempt -> attempt.hosts().stream())
                 .collect(Collectors.toSet());
-        shareOpen(
-                closed.isEmpty()
-                        ? usable
-                        : usable.stream().filter(host -> !closed.contains(host)).toList(),
-                nowMillis);
+        List<WorkerHost> open = closed.isEmpty()
+                ? usable
+                : usable.stream().filter(host -> !closed.contains(host)).toList();
+        shareOpen(withoutBarredMembers(open), nowMillis);
+    }
+
+    /** Leaves out the members that no run may have. Their cores would else be granted, and the runs would crowd the other nodes. */
+    private List<WorkerHost> withoutBarredMembers(List<WorkerHost> hosts) {
+        Set<WorkerHost> barred = hosts.stream().filter(host -> host.catalogMember).collect(Collectors.toSet());
+        for (Iterator<Run> next = runs.all().iterator(); !barred.isEmpty() && next.hasNext(); ) {
+            barred.removeIf(next.next().unshieldedAmong(hosts, fleet)::contains);
+        }
+        return barred.isEmpty() ? hosts : hosts.stream().filter(host -> !barred.contains(host)).toList();
     }
 
     /** A run that pauses after a failure is given its cores, which stay free until it starts. */
@@ -227,7 +236,7 @@ final class CoreSharing {
         } else if (change.cores() == 0) {
             attempts.suspend(attempt);
         } else if (change.cores() < attempt.cores()) {
-            attempts.resize(attempt, Placement.shrunk(attempt.seats(), change.cores()));
+            attempts.resize(attempt, Placement.shrunk(attempt.seats(), change.cores(), fleet.shield));
         } else {
             attempts.resize(attempt, Placement.grown(run, attempt.seats(), change.cores(), allowed));
             if (Placement.gainsFromOtherBuild(attempt, change.cores(), allowed)) {

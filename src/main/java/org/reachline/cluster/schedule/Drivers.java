@@ -239,8 +239,14 @@ final class Drivers {
     }
 
     private List<WorkerHost> allowedFor(ScheduledJob job, List<WorkerHost> usable) {
-        List<WorkerHost> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
+        List<WorkerHost> allowed = safeFor(job, usable);
         return isOverdue(job) ? allowed : fleet.heapTrials.openToDriver(job, allowed);
+    }
+
+    /** Leaves out the nodes that the job must not put at risk. */
+    private List<WorkerHost> safeFor(ScheduledJob job, List<WorkerHost> usable) {
+        List<WorkerHost> open = fleet.shield.openTo(job, job.suspicion.any(), List.copyOf(usable));
+        return job.suspicion.mayStartOn(open, 1, 0, fleet, environment.nowMillis());
     }
 
     private void drive(ScheduledJob job, JobSpec spec, WorkerHost host) {
@@ -293,8 +299,7 @@ final class Drivers {
                 .toList();
         List<WorkerHost> usable = overdue.isEmpty() ? List.of() : fleet.offCatalog(fleet.usable(nowMillis));
         for (ScheduledJob job : overdue) {
-            if (!usable.isEmpty()
-                    && !job.suspicion.mayStartOn(usable, 1, 0, fleet, nowMillis).isEmpty()) {
+            if (!usable.isEmpty() && !safeFor(job, usable).isEmpty()) {
                 job.overdueSinceMillis = OptionalLong.empty();
                 continue;
             }

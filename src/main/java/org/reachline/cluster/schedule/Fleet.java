@@ -50,10 +50,7 @@ final class Fleet {
     final boolean local;
 
     final HeapTrials heapTrials = new HeapTrials();
-    final MemberShield shield = new MemberShield();
-
-    /** The names of the members that a leader has chosen. */
-    Set<String> appointed = Set.of();
+    final MemberShield shield;
 
     private final Peer leader;
     private final SortedMap<String, WorkerHost> hosts = new TreeMap<>();
@@ -72,7 +69,6 @@ final class Fleet {
     private long usableUntilMillis = Long.MIN_VALUE;
 
     private boolean slowNodesSetAside;
-    private boolean membersNeeded;
     private int drainedNodes;
     private int expectedNodes;
     private long expectedUntilMillis = Long.MIN_VALUE;
@@ -82,12 +78,12 @@ final class Fleet {
     Fleet(Peer leader, boolean local) {
         this.leader = leader;
         this.local = local;
+        shield = new MemberShield(leader.name());
     }
 
     void setCatalog(List<Peer> members) {
         catalog = members.stream().map(Peer::name).collect(Collectors.toSet());
         hosts.values().forEach(host -> host.catalogMember = isMember(host));
-        shield.choose(catalog, leader.name(), appointed);
     }
 
     /** Notes that the cluster may have had this many nodes just now. */
@@ -294,59 +290,23 @@ final class Fleet {
     List<WorkerHost> usable(long nowMillis) {
         if (nowMillis >= usableUntilMillis) {
             usableUntilMillis = nowMillis + USABLE_FOR_MILLIS;
-            shield.review(nowMillis);
-            List<WorkerHost> roomy = withDisk();
-            usable = (membersNeeded ? roomy : unshielded(roomy))
-                    .stream()
-                            .filter(heardJustBefore(nowMillis).and(this::works).and(this::welcomesWork))
-                            .sorted(Comparator.comparing(this::isMember))
-                            .toList();
+            usable = withDisk().stream()
+                    .filter(heardJustBefore(nowMillis).and(this::works).and(this::welcomesWork))
+                    .sorted(Comparator.comparing(this::isMember))
+                    .toList();
         }
         return usable;
     }
 
-    /**
-     * Leaves out the members that are kept from work, unless only they are left to do it. If the others have crashed, the work may have caused
-     * that. It then waits for their restart, and gets one member while the catalog can spare it.
-     */
-    private List<WorkerHost> unshielded(List<WorkerHost> candidates) {
-        List<WorkerHost> others =
-                candidates.stream().filter(host -> !shield.covers(host, size())).toList();
-        if (others.size() == candidates.size() || !others.stream().allMatch(WorkerHost::leaving)) {
-            return others;
-        }
-        if (shield.crashedNodes() == 0) {
-            return candidates;
-        }
-        return shield.restartIsOverdue() ? standIn(candidates).toList() : List.of();
+    /** Is to be called before work is placed. */
+    void reviewShield(long nowMillis) {
+        boolean othersCanWork = withDisk().stream().anyMatch(host -> !isMember(host) && !host.leaving());
+        shield.review(this, catalog.size(), othersCanWork, nowMillis - quietMillis(), nowMillis);
     }
 
-    /** Returns the one member that work under suspicion may have, if the catalog can spare it. It is the same for all work. */
-    private Stream<WorkerHost> standIn(List<WorkerHost> candidates) {
-        return candidates.stream()
-                .filter(host -> isMember(host) && !leads(host) && !host.leaving() && catalogOutlivesALoss())
-                .limit(1);
-    }
-
-    /** Returns those of the {@linkplain #usable usable} nodes that any work may have. */
-    List<WorkerHost> openToAll(List<WorkerHost> usableNodes) {
-        return membersNeeded ? unshielded(usableNodes) : usableNodes;
-    }
-
-    /** Returns those that are {@linkplain #openToAll open to all}, with a member among them. Under three members none can be spared, so it is all. */
-    List<WorkerHost> openToTrial(List<WorkerHost> usableNodes) {
-        List<WorkerHost> open = catalog.size() < 3 ? usableNodes : openToAll(usableNodes);
-        return open.stream().anyMatch(this::isMember)
-                ? open
-                : Stream.concat(open.stream(), standIn(usableNodes)).toList();
-    }
-
-    /** Says whether some run cannot do without the shielded members. They are usable only then. */
-    void noteMembersNeeded(boolean needed) {
-        if (needed != membersNeeded) {
-            membersNeeded = needed;
-            usableUntilMillis = Long.MIN_VALUE;
-        }
+    /** Tells whether the catalog would keep its majority without one member, if all were up. */
+    boolean catalogHasSpareMember() {
+        return catalog.size() >= 3;
     }
 
     /** Returns those whose disk has room, or all if none that takes tasks has. */

@@ -1,74 +1,142 @@
 package org.reachline.cluster.schedule;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
- * Which of the catalog's members are kept from work, so that no job can take the catalog down. Nodes that have crashed lately still count for
- * the cluster's size, or a job that has crashed them all would get the members next. See {@code journal/shielded-members.md}. For one thread.
+ * Keeps each job off the catalog's majority, from eight nodes on. The members that a job works on, and those that are down, are together a
+ * minority. So a job that crashes all its nodes leaves the catalog running, while many jobs still use every member.
+ *
+ * <p>The shield falls if only members are left. Nodes that have crashed lately still count, or a job that has crashed them all would get
+ * the members next. See {@code journal/shielded-members.md}. For one thread.
  */
 final class MemberShield {
-    /** From this many nodes on, a majority of the members, and at least three, take only work that cannot do without them. */
     private static final int LEAST_NODES = 8;
-
-    private static final int LEAST_MEMBERS = 3;
 
     /** The crashed nodes count until none has crashed for this long. Silent crashes may have any cause, and must hold up no job for longer. */
     private static final long RETURN_MILLIS = 120_000;
 
-    /** A node that is restarted by itself is back within this time. */
-    private static final long RESTART_MILLIS = 30_000;
+    private final String leader;
 
     /** The cores of the nodes that have crashed in a large cluster, by name. */
     private final Map<String, Integer> crashed = new HashMap<>();
 
-    private Set<String> shielded = Set.of();
+    /** The nodes last asked about, and the shielded among them. */
+    private List<WorkerHost> asked = List.of();
+
+    private List<WorkerHost> askedMembers = List.of();
+
+    /** Those nodes without some members, since thousands of waiting runs get the same few answers. */
+    private final Map<Set<WorkerHost>, List<WorkerHost>> answers = new HashMap<>();
+
+    /** The members in session, the leader last. There are none while the shield is down. */
+    private List<WorkerHost> shielded = List.of();
+
+    /** Those of them that are known to be alive. */
+    private List<WorkerHost> alive = List.of();
+
+    private int majority;
     private long crashedAtMillis;
-    private boolean restartIsOverdue;
 
-    /** Whether a member has broken down too, after all other nodes. The rest then stay shielded until some node joins. */
-    private boolean lostStandIn;
+    /** Whether a member has broken down. The crashed nodes then count until some node joins. */
+    private boolean memberBrokeDown;
 
-    /** Chooses the leader, and then the members that no leader has appointed. */
-    void choose(Set<String> members, String leader, Set<String> appointed) {
-        shielded = members.stream()
-                .sorted(Comparator.<String, Boolean>comparing(name -> !name.equals(leader))
-                        .thenComparing(appointed::contains)
-                        .thenComparing(Comparator.naturalOrder()))
-                .limit(Math.max(LEAST_MEMBERS, members.size() / 2 + 1))
-                .collect(Collectors.toSet());
+    MemberShield(String leader) {
+        this.leader = leader;
     }
 
-    /** Tells whether a node is kept from work while so many are in session. */
-    boolean covers(WorkerHost host, int nodes) {
-        return isLarge(nodes) && shielded.contains(host.peer().name());
+    /**
+     * Takes in the nodes and the passing of time.
+     *
+     * @param members how many the catalog has, in session or not
+     * @param othersCanWork whether some node that is no member stays, and has room on its disk
+     * @param heardSinceMillis a member that has been silent since then counts as down
+     */
+    void review(Fleet fleet, int members, boolean othersCanWork, long heardSinceMillis, long nowMillis) {
+        forgetOldCrashes(nowMillis);
+        majority = members / 2 + 1;
+        boolean stands = isLarge(fleet.size()) && (othersCanWork || !crashed.isEmpty());
+        shielded = fleet.all().stream()
+                .filter(host -> stands && host.catalogMember)
+                .sorted(Comparator.comparing(this::leads))
+                .toList();
+        remember(List.of());
+        // A group notices the crash of a node before the leader does.
+        alive = shielded.stream()
+                .filter(host -> host.heardMillis > Math.max(heardSinceMillis, host.attemptBrokeMillis))
+                .toList();
+    }
+
+    /**
+     * Returns those of some nodes that a job may have: all that are no members, the members that it works on, and as many further ones as the
+     * catalog can spare. The caller must not change the list afterwards.
+     *
+     * @param suspect whether nodes were lost under this work. It then gets no leader, with which that knowledge would be lost.
+     */
+    List<WorkerHost> openTo(ScheduledJob job, boolean suspect, List<WorkerHost> offered) {
+        remember(offered);
+        if (askedMembers.isEmpty()) {
+            return offered;
+        }
+        List<WorkerHost> own = new ArrayList<>();
+        List<WorkerHost> further = new ArrayList<>();
+        alive.forEach(member -> (member.worksFor(job) ? own : further).add(member));
+        int spare = alive.size() - majority - own.size();
+        Set<WorkerHost> barred = new HashSet<>(shielded);
+        if (spare >= 0) {
+            own.forEach(barred::remove);
+            further.stream()
+                    .filter(member -> !(suspect && leads(member)) && askedMembers.contains(member))
+                    .sorted(Comparator.comparing(member -> member.freeCores() == 0))
+                    .limit(spare)
+                    .forEach(barred::remove);
+        }
+        return askedWithout(barred);
+    }
+
+    boolean covers(WorkerHost host) {
+        return shielded.contains(host);
+    }
+
+    /** Leaves out the shielded members, unless only they are offered. */
+    List<WorkerHost> preferOthers(List<WorkerHost> offered) {
+        List<WorkerHost> others = offered.stream().filter(host -> !covers(host)).toList();
+        return others.isEmpty() ? offered : others;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void remember(List<WorkerHost> offered) {
+        if (offered != asked) {
+            asked = offered;
+            askedMembers = shielded.stream().filter(offered::contains).toList();
+            answers.clear();
+        }
+    }
+
+    private List<WorkerHost> askedWithout(Set<WorkerHost> barred) {
+        return answers.computeIfAbsent(
+                barred,
+                _ -> asked.stream().filter(host -> !barred.contains(host)).toList());
     }
 
     /** Notes the loss of one of so many nodes. */
     void noteLost(WorkerHost host, int nodes, long nowMillis) {
-        review(nowMillis);
+        forgetOldCrashes(nowMillis);
         if (isLarge(nodes) && !host.leaving()) {
             crashed.put(host.peer().name(), host.cores());
             crashedAtMillis = nowMillis;
-            restartIsOverdue = false;
-            lostStandIn |= nodes <= shielded.size() && host.causeOfLoss() == NodeLoss.Cause.FAILED;
+            memberBrokeDown |= host.catalogMember && host.causeOfLoss() == NodeLoss.Cause.FAILED;
         }
     }
 
     void noteJoined(WorkerHost host) {
         crashed.remove(host.peer().name());
-        lostStandIn = false;
-    }
-
-    /** Is to be called as time passes. */
-    void review(long nowMillis) {
-        restartIsOverdue = nowMillis - crashedAtMillis >= RESTART_MILLIS;
-        if (nowMillis - crashedAtMillis >= RETURN_MILLIS && !lostStandIn) {
-            crashed.clear();
-        }
+        memberBrokeDown = false;
     }
 
     int crashedNodes() {
@@ -79,8 +147,14 @@ final class MemberShield {
         return crashed.values().stream().mapToInt(Integer::intValue).sum();
     }
 
-    boolean restartIsOverdue() {
-        return restartIsOverdue;
+    private void forgetOldCrashes(long nowMillis) {
+        if (nowMillis - crashedAtMillis >= RETURN_MILLIS && !memberBrokeDown) {
+            crashed.clear();
+        }
+    }
+
+    private boolean leads(WorkerHost host) {
+        return host.peer().name().equals(leader);
     }
 
     private boolean isLarge(int nodes) {

@@ -216,19 +216,26 @@ final class Run {
     }
 
     /**
-     * Finds out whether it needs the catalog's members beside so many other nodes: for its {@code --spread}, for their memory, or for the one
-     * try that tells bad nodes from work that ends them.
+     * Finds out whether it needs more of the catalog's members than its job may have: for its {@code --spread}, for their memory, or for the one
+     * try on an only member that tells bad nodes from work that ends them. They take the place of no node that has crashed, since it may have caused that.
      */
-    boolean reviewNeedOfMembers(int otherNodes, int otherCores) {
-        needsMembers = spread() > otherNodes || retries.coresForMemory() > otherCores;
-        return needsMembers || suspicion.wasTriedInVain();
+    void reviewNeedOfMembers(List<WorkerHost> usable, Fleet fleet) {
+        needsMembers = suspicion.wasTriedInVain() && !fleet.catalogHasSpareMember();
+        if (spread() > 0 || hasLackedMemory()) {
+            List<WorkerHost> open = fleet.shield.openTo(task.payer(), false, usable);
+            needsMembers |= spread() > open.size() + fleet.shield.crashedNodes()
+                    || retries.coresForMemory() > WorkerHost.coresOf(open) + fleet.shield.crashedCores();
+        }
+    }
+
+    /** Returns those of some nodes that the {@link MemberShield} leaves it. */
+    List<WorkerHost> unshieldedAmong(List<WorkerHost> offered, Fleet fleet) {
+        return needsMembers ? offered : fleet.shield.openTo(task.payer(), suspicion.any(), offered);
     }
 
     /** Returns the nodes that it may start on or grow onto. With none, it waits. */
     List<WorkerHost> allowedAmong(List<WorkerHost> offered, Fleet fleet, long nowMillis) {
-        List<WorkerHost> usable = needsMembers
-                ? offered
-                : suspicion.wasTriedInVain() ? fleet.openToTrial(offered) : fleet.openToAll(offered);
+        List<WorkerHost> usable = unshieldedAmong(offered, fleet);
         return fleet.heapTrials.openTo(
                 task.waiters,
                 attempt == null

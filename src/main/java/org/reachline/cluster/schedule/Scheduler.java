@@ -188,11 +188,12 @@ public final class Scheduler {
         if (now() < dispatchAtMillis) {
             return false;
         }
-        reviewNeedOfMembers();
+        fleet.reviewShield(now());
         List<WorkerHost> usable = fleet.usable(now());
+        runs.all().forEach(run -> run.reviewNeedOfMembers(usable, fleet));
         dispatchAtMillis = now() + (runs.tasks().size() + RUNS_PER_NODE * usable.size()) / RUNS_PER_MILLI_OF_REST;
         clearNodesForTrials(usable);
-        drivers.dispatch(() -> fleet.offCatalog(fleet.openToAll(usable)), job -> !takingOver || mayHurry(job));
+        drivers.dispatch(() -> fleet.offCatalog(fleet.shield.preferOthers(usable)), job -> !takingOver || mayHurry(job));
         turns.review(sharing.idleCores(), now());
         if (!takingOver) {
             sharing.share(usable, now());
@@ -220,6 +221,7 @@ public final class Scheduler {
             drivers.relieve(host, _ -> false);
             attempts.relieve(host);
         }
+        fleet.reviewShield(now());
         evacuation.review(now());
         orphans.review(drivers.driven() + drivers.undriven() > 0, now());
         drivers.review();
@@ -275,11 +277,6 @@ public final class Scheduler {
         return fleet.background().stream().map(WorkerHost::peer).toList();
     }
 
-    /** Notes which of the catalog's members are workers that a leader has chosen. */
-    public void noteAppointed(Set<String> members) {
-        fleet.appointed = members;
-    }
-
     /** Returns the nodes from which the catalog may choose its members. */
     public Catalog.Workers workers() {
         return new Catalog.Workers(
@@ -328,18 +325,6 @@ public final class Scheduler {
             handleAttempt(held.host(), held.report());
             noteStarted();
         }
-    }
-
-    private void reviewNeedOfMembers() {
-        List<WorkerHost> others = fleet.openToAll(fleet.usable(now()));
-        // The members take the place of no node that has crashed, since the run may have crashed it.
-        int nodes = others.size() + fleet.shield.crashedNodes();
-        int cores = WorkerHost.coresOf(others) + fleet.shield.crashedCores();
-        boolean needed = false;
-        for (Run run : runs.all()) {
-            needed |= run.reviewNeedOfMembers(nodes, cores);
-        }
-        fleet.noteMembersNeeded(needed);
     }
 
     private void clearNodesForTrials(List<WorkerHost> usable) {

@@ -128,7 +128,8 @@ final class SpreadPlacement {
             List<WorkerHost> allowed = run.allowedAmong(needsAll ? responsive : usable, fleet, nowMillis);
             return new Offer(allowed, Math.clamp(allowed.size(), 1, nodes));
         }
-        List<WorkerHost> hosts = nodes <= plainNodes ? new ArrayList<>(fleet.offCatalog(usable)) : responsive;
+        List<WorkerHost> hosts = new ArrayList<>(
+                nodes <= plainNodes ? fleet.offCatalog(run.unshieldedAmong(usable, fleet)) : responsive);
         hosts.removeAll(hanging);
         hosts.removeIf(tooSmall);
         return new Offer(run.roomyAmong(hosts), nodes);

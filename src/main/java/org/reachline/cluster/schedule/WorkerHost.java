@@ -42,6 +42,8 @@ final class WorkerHost {
 
     Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, Map.of());
     long heardMillis;
+    /** When an attempt that it had a part in last broke for no known cause. */
+    long attemptBrokeMillis = Long.MIN_VALUE;
     /** When one of the {@link HeapTrials} last held it. */
     long lastTrialMillis = Long.MIN_VALUE;
     /** The cores that attempts hold, which may be more than it has. */
@@ -146,6 +148,16 @@ final class WorkerHost {
         if (attempts.isEmpty()) {
             vitals = new Vitals(0, vitals.freeDiskBytes(), vitals.heapFull(), vitals.speed(), vitals.progress());
         }
+    }
+
+    /** Whether it drives a job, or has a part in a task that is charged to it. */
+    boolean worksFor(ScheduledJob job) {
+        for (Attempt attempt : attempts.keySet()) {
+            if (attempt.run.task.payer().equals(job)) {
+                return true;
+            }
+        }
+        return driven.contains(job);
     }
 
     boolean worksOnlyFor(ScheduledJob job) {

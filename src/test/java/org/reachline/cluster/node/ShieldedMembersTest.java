@@ -1,5 +1,8 @@
 package org.reachline.cluster.node;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -12,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.KnownIssue;
 
 /** From eight nodes on, a job that crashes every node that it gets leaves the catalog its majority. */
@@ -49,11 +53,51 @@ class ShieldedMembersTest {
         cluster.nodes.stream().skip(3).forEach(SimulatedNode::kill);
 
         cluster.time.pass(20_000);
-        assertThat(busyNodes(cluster)).isEmpty();
+        assertThat(busyNodes(cluster)).hasSize(1);
         cluster.time.pass(20_000);
         assertThat(busyNodes(cluster)).hasSize(1);
         cluster.time.pass(100_000);
         assertThat(busyNodes(cluster)).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8", "16"})
+    void manyJobsUseEveryNodeThoughEachHasOneMemberAtMost(int nodes) {
+        Simulation cluster = Simulation.settled(nodes);
+        for (int job = 0; job < 2 * nodes; job++) {
+            int first = 3 * job;
+            cluster.submit(
+                    "owner-" + job,
+                    CheckOptions.DEFAULT,
+                    IntStream.range(first, first + 3)
+                            .mapToObj(id -> SimulatedTask.composition(id, 5 + id % 7))
+                            .toList());
+        }
+        int mostBusy = 0;
+        while (!cluster.clients.stream().allMatch(SimulatedClient::done)) {
+            cluster.time.pass(200);
+            mostBusy = Math.max(mostBusy, busyNodes(cluster).size());
+            assertThat(cluster.attempts.stream()
+                            .filter(attempt -> attempt.running() && cluster.members.contains(firstOf(attempt)))
+                            .collect(groupingBy(attempt -> attempt.spec.job(), mapping(ShieldedMembersTest::firstOf, toSet())))
+                            .values())
+                    .allMatch(members -> members.size() == 1);
+        }
+
+        assertThat(mostBusy).isEqualTo(nodes);
+    }
+
+    @Test
+    void noJobGetsAMemberWhileTheCatalogCanSpareNone() {
+        Simulation cluster = Simulation.settled(9);
+        cluster.nodes.get(2).kill();
+        cluster.time.pass(5_000);
+        IntStream.range(0, 9)
+                .forEach(id -> cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(id, 1e9))));
+
+        cluster.time.pass(10_000);
+
+        assertThat(busyNodes(cluster)).containsExactlyInAnyOrderElementsOf(cluster.nodes.subList(3, 9));
     }
 
     @Test
@@ -114,6 +158,10 @@ class ShieldedMembersTest {
                         .map(member -> member.node())
                         .filter(node -> node.life().alive())
                         .toList());
+    }
+
+    private static Peer firstOf(SimulatedAttempt attempt) {
+        return attempt.spec.members().getFirst().peer();
     }
 
     private static List<SimulatedTask> tasks(int count) {

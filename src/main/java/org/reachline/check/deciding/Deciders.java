@@ -26,6 +26,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.model.Model;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Work;
 import org.reachline.platform.failure.OptionalWork;
 import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.memory.MemoryPool;
@@ -58,6 +59,9 @@ public final class Deciders {
 
     record CutOff(long epochMillis, Decisions decisions) {}
 
+    /** The deciders' last word, and its processor time with that of the proofs which they reused. */
+    record Whole(long cpuMillis, Decisions decisions) {}
+
     private final List<Decider> inOrder;
     private final Store store;
     private final MemoryPool memory;
@@ -81,9 +85,9 @@ public final class Deciders {
         return OptionalWork.attempt(
                 STORED,
                 () -> store.get(keyOf(CONTRADICTION, identity))
-                        .map(_ -> Decisions.distrusting(new ModelQuestions(model)))
-                        .or(() -> store.get(keyOf(DECISIONS, identity)).map(value -> Cbor.read(value, Decisions.class)))
-                        .map(decisions -> Answer.of(decisions, Source.STORED)));
+                        .map(_ -> new Whole(0, Decisions.distrusting(new ModelQuestions(model))))
+                        .or(() -> store.get(keyOf(DECISIONS, identity)).map(value -> Cbor.read(value, Whole.class)))
+                        .map(whole -> Answer.of(whole.decisions(), Source.STORED).withWork(Work.saving(whole.cpuMillis()))));
     }
 
     /** Notes that a proof of this model was wrong. Later checks count it, since the deciders would give that proof again. May block. */
@@ -144,9 +148,10 @@ public final class Deciders {
         return stored(model, identity).orElseGet(() -> {
             Decisions found = run.decide(new ModelQuestions(model));
             if (run.isWhole()) {
-                var _ = OptionalWork.run(STORED, () -> store.put(keyOf(DECISIONS, identity), Cbor.write(found)));
+                Whole whole = new Whole(run.progress().cpuMillis() + run.savedMillis(), found);
+                var _ = OptionalWork.run(STORED, () -> store.put(keyOf(DECISIONS, identity), Cbor.write(whole)));
             }
-            return Answer.of(found, Source.PROVED);
+            return Answer.of(found, Source.PROVED).withWork(Work.saving(run.savedMillis()));
         });
     }
 

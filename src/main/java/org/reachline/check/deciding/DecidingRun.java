@@ -46,6 +46,7 @@ final class DecidingRun implements TaskRun {
 
     private final List<Decider> deciders;
     private final Store store;
+    private final TimedStore timed;
     private final MemoryPool pool;
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private final Queue<Decisions> inherited = new ConcurrentLinkedQueue<>();
@@ -69,7 +70,8 @@ final class DecidingRun implements TaskRun {
 
     DecidingRun(List<Decider> deciders, Store store, MemoryPool pool, List<Assignment.Member> members) {
         this.deciders = deciders;
-        this.store = store;
+        timed = new TimedStore(store);
+        this.store = store.equals(Store.NONE) ? store : timed;
         this.pool = pool;
         memory = new MemoryAccount(pool);
         cores = Math.max(1, members.getFirst().threads());
@@ -137,6 +139,11 @@ final class DecidingRun implements TaskRun {
         }
         whole &= !givenUp && !posted.isContradicted();
         return Decisions.of(posted);
+    }
+
+    /** Returns what the proofs that it has found in the store had cost. */
+    long savedMillis() {
+        return timed.savedMillis();
     }
 
     boolean isWhole() {

@@ -67,6 +67,7 @@ final class DecidedResult {
     private final Map<Goal, Counterexample> foundByCount;
     private final Map<Integer, Share> counts;
     private final boolean fromStore;
+    private final long savedMillis;
 
     /** They take a large line a tenth of a second, and only a whole result needs them. */
     private final Supplier<DecidedWarnings> warnings;
@@ -77,12 +78,13 @@ final class DecidedResult {
             Board board,
             Map<Goal, Counterexample> foundByCount,
             Map<Integer, Share> counts,
-            boolean fromStore) {
+            boolean fromStore, long savedMillis) {
         this.counts = counts;
         this.label = label;
         this.board = board;
         this.foundByCount = foundByCount;
         this.fromStore = fromStore;
+        this.savedMillis = savedMillis;
         questions = board.questions();
         parsed = questions.parsed();
         model = parsed.model();
@@ -176,7 +178,8 @@ final class DecidedResult {
                                 .sum(),
                 fromStore ? rows.stream().filter(row -> !row.neverEntered()).count() : 0,
                 0,
-                0);
+                0,
+                savedMillis);
     }
 
     private DecidedConfiguration row(int index, Map<Goal, Counterexample> found) {

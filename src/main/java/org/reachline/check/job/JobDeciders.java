@@ -55,6 +55,7 @@ final class JobDeciders {
     private boolean ended;
     private boolean walked;
     private boolean fromStore;
+    private long savedMillis;
     private @Nullable VerdictsSoFar shown;
 
     /** @param steps runs a step of the job, after which that looks at what has changed here */
@@ -179,6 +180,7 @@ final class JobDeciders {
     void take(Answer answer) {
         post(requireNonNull(answer.decisions()));
         fromStore = answer.source() == Source.STORED;
+        savedMillis = answer.outcome().work().savedMillis();
         firstNews.complete(null);
     }
 
@@ -213,6 +215,11 @@ final class JobDeciders {
     /** Whether the answer of the brief walks is on the board. */
     boolean haveWalked() {
         return walked;
+    }
+
+    /** Returns the processor time that it had taken to find what they have reused. */
+    long savedMillis() {
+        return savedMillis;
     }
 
     boolean answeredFromStore() {

@@ -200,7 +200,7 @@ class CountFocusTest {
             Board board = new Board(new ModelQuestions(parsed));
             partial.postTo(board);
             Result.Decided decided =
-                    new DecidedResult(label(), board, partial.found(), partial.shares(), false).result("open", null);
+                    new DecidedResult(label(), board, partial.found(), partial.shares(), false, 0).result("open", null);
 
             assertThat(CountAgainstProofs.differences(whole, decided))
                     .as("seed %d", seed)

@@ -51,7 +51,7 @@ class DecidedResultTest {
             new ListingDecider().decide(found, Resources.of(1, 0));
             Board received = new Board(found.questions());
             Cbor.read(Cbor.write(Decisions.of(found)), Decisions.class).postTo(received);
-            DecidedResult proofs = new DecidedResult(LABEL, received, Map.of(), Map.of(), false);
+            DecidedResult proofs = new DecidedResult(LABEL, received, Map.of(), Map.of(), false, 0);
             Result.Decided decided = proofs.result("open", null);
 
             assertThat(Findings.of(decided))
@@ -116,7 +116,7 @@ class DecidedResultTest {
     void anEmptyBoardPassesNothingThatNeedsStates() {
         ParsedModel parsed = ModelReader.parse(Models.sources(Models.PUSHER));
         Result.Decided decided = new DecidedResult(
-                        LABEL, new Board(new ModelQuestions(parsed)), Map.of(), Map.of(), false)
+                        LABEL, new Board(new ModelQuestions(parsed)), Map.of(), Map.of(), false, 0)
                 .result("open", null);
 
         assertThat(decided.deadlock()).isNull();

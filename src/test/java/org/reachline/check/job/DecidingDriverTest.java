@@ -165,6 +165,27 @@ class DecidingDriverTest {
     }
 
     @Test
+    void aResultTellsWhatItsStoredProofsAndItsStoredVerdictsHadCost() {
+        byte[] key = {1};
+        Decider proving = (_, resources) -> {
+            if (resources.store().get(key).isEmpty()) {
+                for (long begun = resources.meter().millis(); resources.meter().millis() <= begun + 50; ) {
+                    Thread.onSpinWait();
+                }
+                assertThat(resources.store().put(key, key)).isTrue();
+            }
+        };
+
+        Result.Judged first = (Result.Judged) check(SOUND, VERDICTS_ONLY, proving, ALL_BUT_PROPERTIES, BOUND);
+        Result.Judged edited = (Result.Judged) check(LATE, VERDICTS_ONLY, proving, ALL_BUT_PROPERTIES, LATE_RUN);
+        Result.Judged again = (Result.Judged) check(LATE, VERDICTS_ONLY, ENDLESS);
+
+        assertThat(first.work().savedCpuSeconds()).isZero();
+        assertThat(edited.work().savedCpuSeconds()).isGreaterThanOrEqualTo(0.05);
+        assertThat(again.work().savedCpuSeconds()).isGreaterThanOrEqualTo(edited.work().savedCpuSeconds());
+    }
+
+    @Test
     void aRevisionInAnotherFolderWithOtherCommentsComesFromTheStoreWithItsOwnLocations() {
         var _ = check(LATE, VERDICTS_ONLY, ALL_BUT_PROPERTIES, LATE_RUN);
         Sources moved = new Sources("r2/main.tnces", Map.of("r2/main.tnces", ("# Reviewed\n" + LATE).getBytes(UTF_8)));

@@ -12,7 +12,7 @@ The last two were run against the simulated tests. Nothing was timed on real nod
 |---|---|---|
 | From eight nodes on, no member takes work | With five members, 5 of each | Not built for its cost. |
 | From eight nodes on, no named member ever takes work | 3, or 5 of five named | Tried, and not kept. 18 tests failed. A `--spread 8` on eight nodes never started, a task that needed all nodes' memory failed, and so did a job when only the members had room on their disks. |
-| **Three members take only work that cannot do without them** | 3 | Built. With three or five members that is a majority. The leader is one of them, and then named ones. |
+| Three members take only work that cannot do without them | 3 | Built first, and [replaced](#a-minority-for-each-job). With three or five members that is a majority. The leader is one of them, and then named ones. |
 
 Work needs them for a `--spread` beyond the other nodes, for their memory, or for the one try on a member that tells bad nodes from a job that ends them. They also work if no other node can.
 `cluster up` shares the machine's cores among the other nodes.
@@ -46,16 +46,42 @@ A simulated warm night on nodes of four cores, in seconds, for two seeds:
 |---|---|
 | Spare only a majority | Not built. Eight machines have five members, whose majority is the three that are spared already. |
 | Members take work of a job that has run safely elsewhere | Not built, and not measured. It would be about as fast as the first column. But a job's next task, or a search that has grown, is what crashes a node, and it would get all members at once. |
-| **Keep three idle, and let the operator run a further node beside each** | Chosen. A crash ends only that process, and the night takes about as long as before. Without it a night on eight machines is a third slower than in 0.6.0. |
+| Keep three idle, and let the operator run a further node beside each | Chosen at first. A crash ends only that process, and the night takes about as long as before. Without it a night on eight machines is a third slower than in 0.6.0. |
+
+## A minority for each job
+
+A third of a night is too much, and a second node by hand is no default. The aim is that no *job* takes the catalog down, which needs no idle member.
+Now the members that a job works on, and those that are down, are together a minority. A night has hundreds of jobs, so every member has work.
+A member counts as down as soon as it is silent, or a group that it was in has broken, so that a job cannot move on to the next before the leader has noticed. Members drive no jobs.
+This one rule replaced the choice of three, the stand-in with its 30 s, and the member for a trial.
+
+The same simulated night, in seconds:
+
+| Machines | No shield | Three idle | **A minority for each job** |
+|---|---|---|---|
+| 8 | 140, 139 | 203, 180 | 144, 135 |
+| 16 | 105, 106 | 122, 118 | 107, 101 |
+
+| Option | Why not |
+|---|---|
+| A task gets all members once it has run elsewhere for some seconds | A search that has grown is what crashes nodes. Any wait would only be fitted to the moment at which a test crashes them. |
+| Members work in a child process | It alone gives one job every machine and no member. It needs a further port on every machine that may become a member, and a second JVM's memory. Not built. |
+
+**What it still costs:** one job alone gets six of eight nodes with three members, and five with five, unless it has `--spread`. In the simulation its search has 25 million states after 10 s, and 31 million on all eight.
+**What it gives up:** two jobs that each crash a member at the same moment now take a majority of three, as three do of five. Idle members were safe from that. Revisions of one model may well share such a defect. The catalog then stalls until one of them restarts, and loses nothing.
+
+The job that kills its nodes without a sign, where nobody restarts any, stays a known issue. `OrdinaryFaultsTest` has a job that must go on after all workers and one member were killed under it by chance, and the leader sees the same in both cases.
 
 ## Tests whose expectation changed
 
-All are in `SchedulingTest`. A second model has checked them.
+`ShieldedMembersTest` forbids that one job has all of eight nodes, and some older tests of `SchedulingTest` expected just that. Both cannot hold. These differ from what they asked before there was a shield:
 
 | Test | Change |
 |---|---|
-| `aGroupWhoseLinksFailAgainAndAgainIsHalved`, `aGroupGivesUpItsNodesWhileItsFirstComposes`, `theManyTinyTasksOfAShortJobPassABacklogSideBySide` | Three more nodes, so that as many work. The assertions are the same. |
-| `tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes` | Three more nodes. It was loosened to 16 turns in all for a while, and again allows two for each task. That holds for its seed, and for only four of ten seeds. |
-| `aNewTaskTakesCoresFromARunningGroupWhichGetsThemBack` | 97 cores of 100, for 99 |
-| `theMembersOfALargeClusterTakeNoTaskHoweverMuchWaits` | No member, from eight nodes on, where it was the leader from 24 |
-| `aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup` | Seven nodes for eight, since the leader must be in the group. Its least count of states is seven eighths of what it was. |
+| `aGroupWhoseLinksFailAgainAndAgainIsHalved`, `aGroupGivesUpItsNodesWhileItsFirstComposes` | Two more nodes, so that the job has as many. The assertions are the same. |
+| `tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes` | Three more nodes. Its two turns for each task hold for its seed. **Wrong guess:** that the shield had broken it for other seeds. Without any shield it holds for six seeds of ten, since a task may be suspended both when the groups need two nodes and when they need three. Leaving more room to grow gave 11 of 20 for 9, and slower runs. |
+| `aNewTaskTakesCoresFromARunningGroupWhichGetsThemBack` | 98 cores of 100, for 99 |
+| `theLeaderOfALargeClusterTakesNoTaskHoweverMuchWaits` | The same tasks and assertion, in four jobs |
+| `aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup` | On eight nodes, with its 30 million states, it has `--spread 8`. Without that it runs on seven, with seven eighths of those states. |
+
+In `ShieldedMembersTest`, a job whose workers have all crashed now keeps its one member, where it had none for the first 30 s.

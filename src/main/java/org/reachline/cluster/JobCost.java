@@ -24,15 +24,46 @@ public record JobCost(
         return new JobCost(startedMillis, 0, 0, 0, 0, 0, "", 0);
     }
 
-    /** Adds what only the job's driver knows. */
-    public JobCost plus(long drivingCpuMillis, long savedMillis) {
+    public JobCost plus(long moreCpuMillis, long savedMillis) {
+        return plus(moreCpuMillis, savedMillis, 0, 0, 0);
+    }
+
+    public JobCost afterWaiting(long millis) {
+        return plus(0, 0, millis, 0, 0);
+    }
+
+    public JobCost afterWorking(long millis) {
+        return plus(0, 0, 0, millis, 0);
+    }
+
+    public JobCost afterRestart() {
+        return plus(0, 0, 0, 0, 1);
+    }
+
+    /** Takes a task that began this long ago for the longest, if it is. It may have begun for another job, before this one awaited it. */
+    public JobCost withTask(String subject, long ageMillis) {
+        long awaitedMillis = Math.min(ageMillis, waitingMillis + workingMillis);
+        return awaitedMillis <= longestTaskMillis
+                ? this
+                : new JobCost(
+                        startedMillis,
+                        cpuMillis,
+                        savedCpuMillis,
+                        waitingMillis,
+                        workingMillis,
+                        restarts,
+                        subject,
+                        awaitedMillis);
+    }
+
+    private JobCost plus(long cpu, long saved, long waiting, long working, int moreRestarts) {
         return new JobCost(
                 startedMillis,
-                cpuMillis + drivingCpuMillis,
-                savedCpuMillis + savedMillis,
-                waitingMillis,
-                workingMillis,
-                restarts,
+                cpuMillis + cpu,
+                savedCpuMillis + saved,
+                waitingMillis + waiting,
+                workingMillis + working,
+                restarts + moreRestarts,
                 longestTask,
                 longestTaskMillis);
     }

@@ -87,7 +87,8 @@ public final class Deciders {
                 () -> store.get(keyOf(CONTRADICTION, identity))
                         .map(_ -> new Whole(0, Decisions.distrusting(new ModelQuestions(model))))
                         .or(() -> store.get(keyOf(DECISIONS, identity)).map(value -> Cbor.read(value, Whole.class)))
-                        .map(whole -> Answer.of(whole.decisions(), Source.STORED).withWork(Work.saving(whole.cpuMillis()))));
+                        .map(whole ->
+                                Answer.of(whole.decisions(), Source.STORED).withWork(Work.saving(whole.cpuMillis()))));
     }
 
     /** Notes that a proof of this model was wrong. Later checks count it, since the deciders would give that proof again. May block. */

@@ -78,7 +78,8 @@ final class DecidedResult {
             Board board,
             Map<Goal, Counterexample> foundByCount,
             Map<Integer, Share> counts,
-            boolean fromStore, long savedMillis) {
+            boolean fromStore,
+            long savedMillis) {
         this.counts = counts;
         this.label = label;
         this.board = board;

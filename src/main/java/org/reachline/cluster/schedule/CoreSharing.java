@@ -88,11 +88,14 @@ final class CoreSharing {
 
     /** Leaves out the members that no run may have. Their cores would else be granted, and the runs would crowd the other nodes. */
     private List<WorkerHost> withoutBarredMembers(List<WorkerHost> hosts) {
-        Set<WorkerHost> barred = hosts.stream().filter(host -> host.catalogMember).collect(Collectors.toSet());
+        Set<WorkerHost> barred =
+                hosts.stream().filter(host -> host.catalogMember).collect(Collectors.toSet());
         for (Iterator<Run> next = runs.all().iterator(); !barred.isEmpty() && next.hasNext(); ) {
             barred.removeIf(next.next().unshieldedAmong(hosts, fleet)::contains);
         }
-        return barred.isEmpty() ? hosts : hosts.stream().filter(host -> !barred.contains(host)).toList();
+        return barred.isEmpty()
+                ? hosts
+                : hosts.stream().filter(host -> !barred.contains(host)).toList();
     }
 
     /** A run that pauses after a failure is given its cores, which stay free until it starts. */

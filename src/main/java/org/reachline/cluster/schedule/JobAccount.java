@@ -20,13 +20,7 @@ final class JobAccount {
         AWAITING_DRIVER
     }
 
-    private final long startedMillis;
-    private long cpuMillis;
-    private long waitingMillis;
-    private long workingMillis;
-    private int restarts;
-    private String longestTask;
-    private long longestTaskMillis;
+    private JobCost cost;
     private long inheritedMillis;
     private long idleMillis;
 
@@ -35,50 +29,42 @@ final class JobAccount {
 
     /** Goes on from what is known of the job's cost. */
     JobAccount(JobCost earlier) {
-        startedMillis = earlier.startedMillis();
-        cpuMillis = earlier.cpuMillis();
-        waitingMillis = earlier.waitingMillis();
-        workingMillis = earlier.workingMillis();
-        restarts = earlier.restarts();
-        longestTask = earlier.longestTask();
-        longestTaskMillis = earlier.longestTaskMillis();
+        cost = earlier;
     }
 
     JobCost cost() {
-        return new JobCost(
-                startedMillis, cpuMillis, 0, waitingMillis, workingMillis, restarts, longestTask, longestTaskMillis);
+        return cost;
     }
 
     void charge(long millis) {
-        cpuMillis += millis;
+        cost = cost.plus(millis, 0);
     }
 
     /** Notes the time that an attempt had had under an earlier leader, of which the driver may have been told none or all. */
     void inherit(long millis) {
         inheritedMillis += millis;
-        cpuMillis = Math.max(cpuMillis, inheritedMillis);
+        charge(Math.max(0, inheritedMillis - cost.cpuMillis()));
     }
 
     void spend(Occupation occupation, long millis, boolean clusterHasNodes) {
-        waitingMillis += occupation == Occupation.AWAITING_CORES ? millis : 0;
-        workingMillis += occupation == Occupation.WORKING ? millis : 0;
+        cost = switch (occupation) {
+            case AWAITING_CORES -> cost.afterWaiting(millis);
+            case WORKING -> cost.afterWorking(millis);
+            case DRIVING, AWAITING_DRIVER -> cost;
+        };
         boolean awaitsItsTurn = (occupation == Occupation.AWAITING_CORES || occupation == Occupation.AWAITING_DRIVER)
                 && !setBack
                 && clusterHasNodes;
         idleMillis += awaitsItsTurn ? 0 : millis;
     }
 
-    /** Notes that a task which the job needs is running, and began this long ago. It may have begun for another job. */
+    /** Notes that a task which the job needs is running, and began this long ago. */
     void noteTask(String subject, long ageMillis) {
-        long awaitedMillis = Math.min(ageMillis, waitingMillis + workingMillis);
-        if (awaitedMillis > longestTaskMillis) {
-            longestTask = subject;
-            longestTaskMillis = awaitedMillis;
-        }
+        cost = cost.withTask(subject, ageMillis);
     }
 
     void noteRestart() {
-        restarts++;
+        cost = cost.afterRestart();
         setBack = true;
     }
 

@@ -99,7 +99,8 @@ final class Placement {
         group.forEach(seat -> threads.put(seat.host(), seat.threads()));
         List<AttemptSeat> worstFirst =
                 new ArrayList<>(group.subList(1, group.size()).reversed());
-        worstFirst.sort(Comparator.comparing(AttemptSeat::host, Comparator.comparing(shield::covers).thenComparing(BEST_FIRST.reversed())));
+        worstFirst.sort(Comparator.comparing(
+                AttemptSeat::host, Comparator.comparing(shield::covers).thenComparing(BEST_FIRST.reversed())));
         worstFirst.add(group.getFirst());
         int surplus = AttemptSeat.coresOf(group) - cores;
         for (AttemptSeat seat : worstFirst) {

@@ -1,12 +1,10 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
@@ -15,13 +13,10 @@ import org.reachline.cluster.JobActivity;
 import org.reachline.cluster.JobCost;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.jobs.NodeLedger;
-import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
-import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.protocol.Vitals;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
@@ -53,13 +48,11 @@ public final class Scheduler {
     private final MethodTurns turns;
     private final ExpressLane express;
     private final Evacuation evacuation;
-    private final CheckpointKeepers keepers;
     private final Takeover takeover;
     private final BacklogForecast forecast;
     private final JobAccounting accounting;
-    private final Orphans orphans = new Orphans();
+    private final Reports reports;
 
-    private boolean takingOver;
     private long dispatchAtMillis;
 
     /** Admits the ledger's unfinished jobs, and expects the nodes of the last leader back. */
@@ -73,8 +66,8 @@ public final class Scheduler {
         turns = new MethodTurns(fleet, runs, attempts);
         express = new ExpressLane(fleet, attempts);
         evacuation = new Evacuation(fleet, runs, attempts, drivers);
-        keepers = new CheckpointKeepers(lead, fleet, runs, attempts, orphans);
         takeover = new Takeover(now());
+        reports = new Reports(lead, fleet, drivers, replies, runs, attempts, takeover);
         forecast = new BacklogForecast(fleet, drivers, runs);
         accounting = new JobAccounting(fleet, drivers, runs, attempts, now());
         lead.jobs()
@@ -84,14 +77,14 @@ public final class Scheduler {
                 .reversed()
                 .forEach(this::add);
         lead.notes().jobs().stream().filter(id -> drivers.find(id).isEmpty()).forEach(lead.notes()::forget);
-        takingOver = drivers.undriven() > 0;
-        if (formerNodes.up().isEmpty() && takingOver) {
+        takeover.underWay = drivers.undriven() > 0;
+        if (formerNodes.up().isEmpty() && takeover.underWay) {
             // Nothing tells how many nodes these jobs had.
             fleet.expect(Integer.MAX_VALUE, now());
         } else {
             fleet.expectBack(formerNodes, lead.environment().wallMillis(), now());
         }
-        if (!takingOver) {
+        if (!takeover.underWay) {
             runs.forgetUnclaimedCheckpoints();
         }
     }
@@ -123,8 +116,7 @@ public final class Scheduler {
 
     public void leave(String node) {
         WorkerHost host = fleet.remove(node, now());
-        takeover.lose(host);
-        orphans.lose(host);
+        reports.lose(host);
         NodeLoss loss = lossOf(host);
         if (!loss.stopped() && !host.hasSuspects() && !attempts.ranSuspectsOn(host)) {
             suspicions().forEach(suspicion -> suspicion.excuse(loss));
@@ -166,7 +158,7 @@ public final class Scheduler {
     }
 
     /** Takes a frame's worth of news from a worker in session. */
-    public void hear(String node, Vitals vitals, List<Report> reports) {
+    public void hear(String node, Vitals vitals, List<Report> news) {
         WorkerHost host = fleet.find(node).orElseThrow();
         host.heardMillis = now();
         host.vitals = vitals;
@@ -177,7 +169,7 @@ public final class Scheduler {
                     accounting.charge(attempt, now());
                     attempt.unheard = false;
                 }));
-        reports.forEach(report -> handle(host, report));
+        news.forEach(report -> reports.handle(host, report));
     }
 
     /**
@@ -193,28 +185,24 @@ public final class Scheduler {
         runs.all().forEach(run -> run.reviewNeedOfMembers(usable, fleet));
         dispatchAtMillis = now() + (runs.tasks().size() + RUNS_PER_NODE * usable.size()) / RUNS_PER_MILLI_OF_REST;
         clearNodesForTrials(usable);
-        drivers.dispatch(() -> fleet.offCatalog(fleet.shield.preferOthers(usable)), job -> !takingOver || mayHurry(job));
+        drivers.dispatch(
+                () -> fleet.offCatalog(fleet.shield.preferOthers(usable)),
+                job -> !takeover.underWay || reports.mayHurry(job));
         turns.review(sharing.idleCores(), now());
-        if (!takingOver) {
+        if (!takeover.underWay) {
             sharing.share(usable, now());
         }
-        express.admit(drivers.owners(), run -> !takingOver || mayHurry(run), usable, now());
+        express.admit(drivers.owners(), run -> !takeover.underWay || reports.mayHurry(run), usable, now());
         clearNodesForTrials(usable);
-        if (takingOver) {
-            noteStarted();
+        if (takeover.underWay) {
+            reports.noteStarted();
         }
         return true;
     }
 
     /** Takes in the progress of the attempts, and the passing of time. */
     public void review() {
-        if (takingOver && takeover.over(now())) {
-            takeover.release().forEach(held -> handleAttempt(held.host(), held.report()));
-            takingOver = false;
-            runs.forgetUnclaimedCheckpoints();
-        } else if (takingOver) {
-            answerShortJobs();
-        }
+        reports.reviewTakeover();
         fleet.setCatalog(lead.catalogMembers().get());
         fleet.reviewDisks(now());
         for (WorkerHost host : fleet.toRelieve()) {
@@ -223,14 +211,12 @@ public final class Scheduler {
         }
         fleet.reviewShield(now());
         evacuation.review(now());
-        orphans.review(drivers.driven() + drivers.undriven() > 0, now());
         drivers.review();
         drivers.all().forEach(ScheduledJob::confirmDecidersOfLongCount);
-        if (!takingOver) {
-            keepers.review(now());
+        if (!takeover.underWay) {
             drivers.endOverdue();
-            drivers.all().forEach(job -> job.leftovers(now()).forEach(task -> withdraw(job, task)));
         }
+        reports.reviewLeftovers();
         attempts.review();
         express.review(now());
         accounting.review(now());
@@ -315,38 +301,11 @@ public final class Scheduler {
                 stalledJobs());
     }
 
-    /** Passes on the answers that single nodes have found for short jobs while there was no leader. */
-    private void answerShortJobs() {
-        Predicate<AttemptSpec> ofShortJobs = spec -> spec.members().size() == 1
-                && runs.find(spec.task().run())
-                        .filter(task -> task.waiters.stream().allMatch(this::mayHurry))
-                        .isPresent();
-        for (Takeover.Held held : takeover.releaseAnswered(ofShortJobs)) {
-            handleAttempt(held.host(), held.report());
-            noteStarted();
-        }
-    }
-
     private void clearNodesForTrials(List<WorkerHost> usable) {
         fleet.heapTrials.reserve(drivers.all(), usable.size(), now()).forEach((host, job) -> {
             drivers.relieve(host, other -> other.equals(job) || drivers.isOverdue(other));
             host.attemptsBesides(job).forEach(attempts::yieldCores);
         });
-    }
-
-    private void noteStarted() {
-        attempts.all().forEach(attempt -> takeover.noteStarted(attempt.run.task.name()));
-    }
-
-    /** Whether nothing suggests that an earlier leader has started an attempt at a run. */
-    private boolean mayHurry(Run run) {
-        return run.task.waiters.stream().allMatch(this::mayHurry) && !takeover.holds(run.task.name());
-    }
-
-    /** Whether a job need not wait for the takeover: it is new, or it is short and all nodes but the lost leader have said what they hold. */
-    private boolean mayHurry(ScheduledJob job) {
-        return job.ofThisLead
-                || (fleet.lacksAtMostOneNode() && job.owner.expressJob().equals(Optional.of(job)));
     }
 
     private NodeLoss lossOf(WorkerHost host) {
@@ -382,140 +341,13 @@ public final class Scheduler {
     }
 
     private void remove(ScheduledJob job) {
-        List.copyOf(job.awaited).forEach(task -> withdraw(job, task));
+        List.copyOf(job.awaited).forEach(task -> reports.withdraw(job, task));
         drivers.remove(job);
         replies.forget(job);
         forecast.noteEnding(now());
         lead.notes().forget(job.id());
-        if (!takingOver) {
+        if (!takeover.underWay) {
             runs.forgetUnclaimedCheckpoints();
-        }
-    }
-
-    private void handle(WorkerHost host, Report report) {
-        switch (report) {
-            case Report.Hello _ -> {}
-            case Report.StartedAnew _ -> host.startedAnew = true;
-            case Report.Draining _ -> fleet.drain(host);
-            case Report.Driving(DriverId id) when takingOver -> drivers.adopt(host, id);
-            case Report.Driving(DriverId id) -> host.send(new LeaderOrder.DropJob(id));
-            case Report.OfJob ofJob ->
-                drivers.find(ofJob.driver().job())
-                        .filter(job -> host.equals(job.driver) && job.driverId().equals(ofJob.driver()))
-                        .ifPresent(job -> handleJob(job, ofJob));
-            case Report.AttemptEnded ended
-            when attempts.current(ended.run(), ended.attempt()).isPresent() -> handleAttempt(host, ended);
-            case Report.OfAttempt ofAttempt when takingOver -> takeover.hold(host, ofAttempt);
-            case Report.OfAttempt ofAttempt -> handleAttempt(host, ofAttempt);
-            case Report.Holding(List<String> held) -> {
-                List<String> unneeded = held.stream()
-                        .filter(run -> !takingOver && !runs.needsFiles(run) && !orphans.has(run))
-                        .toList();
-                if (!unneeded.isEmpty()) {
-                    host.send(new LeaderOrder.Discard(unneeded));
-                }
-            }
-        }
-    }
-
-    private void handleJob(ScheduledJob job, Report.OfJob report) {
-        job.activeAtMillis = now();
-        if (report instanceof Report.Ask ask) {
-            job.noteAsk(ask.task().run(), now());
-            drivers.begin(job);
-        }
-        switch (report) {
-            case Report.Ask ask ->
-                replies.find(job, ask.task().run())
-                        .or(() -> lead.notes().answer(job.id(), ask.task().run()))
-                        .or(() -> overlap(job, ask.task()))
-                        .ifPresentOrElse(job::reply, () -> await(job, ask.task()));
-            case Report.Recall recall ->
-                runs.find(recall.run())
-                        .ifPresent(task -> task.sighted(task.runs().getFirst(), recall.sightings()));
-            case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
-            case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
-            case Report.RecallCost recall -> job.recall(recall.cost());
-            case Report.VerdictsKnown known -> {
-                job.verdicts = known.verdicts();
-                job.account.noteAdvance();
-            }
-            case Report.DriverFailed failed -> drivers.fail(job, failed.cause(), failed.soFar());
-            case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
-        }
-    }
-
-    private void handleAttempt(WorkerHost host, Report.OfAttempt report) {
-        switch (report) {
-            case Report.Running(AttemptSpec spec) -> {
-                if (!takingOver || takeover.hasStarted(spec.task().run()) || !takeOver(host, spec)) {
-                    // If it has only lost a member, the next attempt can use its tables.
-                    host.send(new LeaderOrder.InterruptAttempt(spec.runName(), spec.number()));
-                }
-            }
-            case Report.Commit commit -> {
-                if (!keepers.commit(commit)) {
-                    ofCurrent(commit.run(), commit.attempt(), report, attempt -> attempts.commit(attempt, commit));
-                }
-            }
-            case Report.Sighted sighted ->
-                ofCurrent(
-                        sighted.run(),
-                        sighted.attempt(),
-                        report,
-                        attempt -> attempt.run.task.sighted(attempt.run, sighted.sightings()));
-            case Report.AttemptEnded ended ->
-                ofCurrent(ended.run(), ended.attempt(), report, attempt -> attempts.ended(attempt, ended.ending()));
-        }
-    }
-
-    private void ofCurrent(String run, long number, Report.OfAttempt report, Consumer<Attempt> action) {
-        attempts.current(run, number).ifPresentOrElse(action, () -> orphans.hold(run, number, report));
-    }
-
-    /** Tells whether an earlier leader's attempt may go on. The job that it started for need not be the one that wants it now. */
-    private boolean takeOver(WorkerHost host, AttemptSpec spec) {
-        if (lead.notes().answer(spec.job(), spec.task().run()).isPresent()) {
-            return false;
-        }
-        Optional<ScheduledJob> payer =
-                runs.find(spec.task().run()).map(AwaitedTask::payer).or(() -> drivers.find(spec.job()));
-        if (payer.isEmpty() && drivers.undriven() > 0) {
-            orphans.add(host, spec, now());
-            return true;
-        }
-        return payer.isPresent() && attempts.adopt(spec, payer.get());
-    }
-
-    /** Refers a patient request to a run that answers some of its questions: one that the job can resume, or one under way unless work on the very task may have begun. */
-    private Optional<LeaderOrder.Reply> overlap(ScheduledJob job, TaskSpec task) {
-        if (!task.patient()) {
-            return Optional.empty();
-        }
-        boolean begun = (takingOver && !job.ofThisLead) || runs.needsFiles(task.run()) || orphans.has(task.run());
-        Collection<AwaitedTask> underWay = begun ? List.of() : runs.tasks();
-        return runs.resumable(job, task)
-                .or(() -> task.questions()
-                        .bestServedBy(underWay, other -> other.spec.questions())
-                        .map(other -> other.spec.task()))
-                .map(other -> new LeaderOrder.Reply(job.id(), task.run(), new TaskEnding.Overlapped(other), true));
-    }
-
-    private void await(ScheduledJob job, TaskSpec task) {
-        runs.await(job, task, now()).tellSightings(job);
-        orphans.take(task.run()).forEach(orphan -> {
-            if (attempts.adopt(orphan.spec(), job)) {
-                orphan.reports().forEach(report -> handleAttempt(orphan.host(), report));
-            } else {
-                orphan.drop();
-            }
-        });
-    }
-
-    private void withdraw(ScheduledJob job, AwaitedTask task) {
-        if (runs.withdraw(job, task)) {
-            attempts.stopAll(task, "withdrawn");
-            runs.remove(task);
         }
     }
 

@@ -24,6 +24,9 @@ final class Takeover {
     /** A report that waits, and who made it. */
     record Held(WorkerHost host, Report.OfAttempt report) {}
 
+    /** Whether reports are held. It stays so until they have been released, and is never so if no job is unfinished. */
+    boolean underWay;
+
     private final long startedMillis;
     private final List<Held> held = new ArrayList<>();
     private final Set<String> startedRuns = new HashSet<>();

@@ -182,7 +182,8 @@ class DecidingDriverTest {
 
         assertThat(first.work().savedCpuSeconds()).isZero();
         assertThat(edited.work().savedCpuSeconds()).isGreaterThanOrEqualTo(0.05);
-        assertThat(again.work().savedCpuSeconds()).isGreaterThanOrEqualTo(edited.work().savedCpuSeconds());
+        assertThat(again.work().savedCpuSeconds())
+                .isGreaterThanOrEqualTo(edited.work().savedCpuSeconds());
     }
 
     @Test

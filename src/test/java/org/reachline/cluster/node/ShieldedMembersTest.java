@@ -79,7 +79,8 @@ class ShieldedMembersTest {
             mostBusy = Math.max(mostBusy, busyNodes(cluster).size());
             assertThat(cluster.attempts.stream()
                             .filter(attempt -> attempt.running() && cluster.members.contains(firstOf(attempt)))
-                            .collect(groupingBy(attempt -> attempt.spec.job(), mapping(ShieldedMembersTest::firstOf, toSet())))
+                            .collect(groupingBy(
+                                    attempt -> attempt.spec.job(), mapping(ShieldedMembersTest::firstOf, toSet())))
                             .values())
                     .allMatch(members -> members.size() == 1);
         }

@@ -139,10 +139,7 @@ final class Reports {
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
             case Report.RecallCost recall -> job.recall(recall.cost());
-            case Report.VerdictsKnown known -> {
-                job.verdicts = known.verdicts();
-                job.account.noteAdvance();
-            }
+            case Report.VerdictsKnown known -> job.noteVerdicts(known.verdicts());
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause(), failed.soFar());
             case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
         }

@@ -32,6 +32,9 @@ final class ScheduledJob {
     /** A count that has had less has mostly waited for its turn. */
     private static final long LASTING_COUNT_MILLIS = 3_000;
 
+    /** A model with a finding often keeps its deciders at work until its driver cuts them off, which is after this long. */
+    private static final long FAULTY_MODEL_MILLIS = 60_000;
+
     /** Its driver lacks at most this much of its processor time, or a twentieth. */
     private static final long LEAST_TOLD_MILLIS = 1_000;
 
@@ -74,8 +77,7 @@ final class ScheduledJob {
     boolean hasNews;
 
     /** What its drivers have last said of them. */
-    @Nullable
-    VerdictsSoFar verdicts;
+    private @Nullable VerdictsSoFar verdicts;
 
     /** It counts from the job's first driver. */
     JobAccount account = new JobAccount(JobCost.startedAt(0));
@@ -180,6 +182,15 @@ final class ScheduledJob {
         if (earlier.startedMillis() < account.cost().startedMillis()
                 || earlier.cpuMillis() > account.cost().cpuMillis()) {
             account = new JobAccount(earlier);
+        }
+    }
+
+    /** Deciders that are expected to be long start early enough not to end the night alone. See {@code journal/the-night-on-machines.md}. */
+    void noteVerdicts(VerdictsSoFar known) {
+        verdicts = known;
+        account.noteAdvance();
+        if (known.failed() > 0 && entry.job().options().verdictsOnly()) {
+            awaited.stream().filter(task -> task.spec.decides() && !task.spec.onlyWalks()).forEach(task -> task.expectAtLeast(FAULTY_MODEL_MILLIS));
         }
     }
 

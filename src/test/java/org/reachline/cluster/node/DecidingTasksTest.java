@@ -3,6 +3,7 @@ package org.reachline.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -10,9 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.Assignment;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.store.Cbor;
 
 /** How the deciders' tasks are scheduled. Each takes 15 s of one core, and all times are simulated. */
@@ -56,6 +59,11 @@ class DecidingTasksTest {
 
         assertThat(millis).isLessThan(60_000);
         assertThat(cluster.attempts).hasSizeGreaterThan(300).allMatch(attempt -> attempt.seats.size() == 1);
+    }
+
+    @Test
+    void revisionsThatTheFirstWalksShowToBeFaultyDoNotStartLast() {
+        assertThat(nightWithFaultyRevisions(true)).isLessThan(nightWithFaultyRevisions(false) * 9 / 10);
     }
 
     @Test
@@ -128,10 +136,36 @@ class DecidingTasksTest {
         cluster.time.pass(8_000);
         midway.run();
         cluster.finish(HOUR_MILLIS);
+        return slowestMillis(cluster);
+    }
+
+    private static long slowestMillis(Simulation cluster) {
         return cluster.clients.stream()
                 .mapToLong(SimulatedClient::tookMillis)
                 .max()
                 .orElseThrow();
+    }
+
+    /** Returns how long the slowest revision took, of 200 of which every tenth takes a minute. */
+    private static long nightWithFaultyRevisions(boolean found) {
+        Simulation cluster = deciding(48, 1);
+        for (int id = 0; id < 200; id++) {
+            boolean faulty = id % 10 == 9;
+            SimulatedTask task = SimulatedTask.composition(id, faulty ? 60 : 8).expecting(new Estimate(10_000, 8));
+            cluster.submit("owner " + id % 120, OPTIONS, List.of(task));
+            cluster.nodes.forEach(node -> node.lastDriver = null);
+            assertThat(cluster.time.runUntil(() -> lastDriver(cluster).isPresent(), 1_000)).isTrue();
+            Engine.TaskRequests driver = lastDriver(cluster).orElseThrow();
+            if (faulty && found) {
+                cluster.time.after(5_000, () -> driver.show(new VerdictsSoFar(0, 1, 9, List.of(), List.of("takt"))));
+            }
+        }
+        cluster.finish(HOUR_MILLIS);
+        return slowestMillis(cluster);
+    }
+
+    private static Optional<Engine.TaskRequests> lastDriver(Simulation cluster) {
+        return cluster.nodes.stream().flatMap(node -> Stream.ofNullable(node.lastDriver)).findAny();
     }
 
     private static SimulatedTask revision(int id) {

@@ -24,6 +24,9 @@ final class Hysteresis {
     /** A group gives cores to another if it has this many times as large a part of its target. */
     private static final int LEAST_IMBALANCE = 4;
 
+    /** Two groups exchange their sizes only if the one that grows has this many times as much work left. */
+    private static final double LEAST_LEAD_TO_TRADE = 2;
+
     /** A move must gain this many times what it costs. */
     private static final int GAIN_MOVES = 2;
 
@@ -97,8 +100,17 @@ final class Hysteresis {
                 .filter(donor ->
                         donor.surplus() > 0 && mayMove(donor.grant, receiver.cores >= 2 * receiver.grant.cores))
                 .filter(donor -> !donor.grant.demand.needed() || donor.ratio() >= LEAST_IMBALANCE * receiver.ratio())
+                .filter(donor -> !onlyTradePlaces(donor, receiver))
                 .toList();
         grow(receiver.grant, receiver.cores, willing);
+    }
+
+    /** Whether the donor would then end about as late as the receiver does now. Like tasks would else pass a spare core round for ever. */
+    private static boolean onlyTradePlaces(Target donor, Target receiver) {
+        return donor.grant.demand.needed()
+                && donor.cores == receiver.grant.cores
+                && donor.grant.cores == receiver.cores
+                && receiver.grant.remainingMillis < LEAST_LEAD_TO_TRADE * donor.grant.remainingMillis;
     }
 
     private void grow(Grant grant, int mostCores, List<Target> willing) {

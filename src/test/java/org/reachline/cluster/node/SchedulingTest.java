@@ -316,6 +316,15 @@ class SchedulingTest {
     }
 
     @Test
+    void likeTasksDoNotPassASpareCoreRound() {
+        Simulation cluster = Simulation.settled(7);
+        cluster.submit("ann", NO_REUSE, tasks(0, 6, 1e8));
+        cluster.time.pass(60_000);
+
+        assertThat(cluster.attempts.stream().mapToInt(attempt -> attempt.group.moves).sum()).isLessThan(6);
+    }
+
+    @Test
     void tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes() {
         Simulation cluster = Simulation.settled(11);
         cluster.submit("ann", NO_REUSE, tasks(0, 8, 4e8));

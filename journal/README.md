@@ -152,6 +152,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Starting again without one member, and healing the members](restart-permits.md)
 - [Two builds in one cluster](rolling-upgrades.md)
 - [Keeping jobs off the catalog's majority](shielded-members.md)
+- [The factory night on separate machines](the-night-on-machines.md)
 - [Founding a new group, and merging every other copy](catalog-founding.md)
 - [Trying the merged catalog on real processes](trying-the-merged-catalog.md)
 - [The catalog and its guard](catalog-guard.md)

@@ -32,7 +32,7 @@ Nine medium revisions on two busy cores, where the fault did not show, took 59 t
 **Ordering jobs across owners starved large ones.** In a simulation, one owner's job of 40 tasks ended at 619 s, with the night, behind another's 200 shorter jobs. On half of the cores it needs 200 s.
 So owners take turns by tasks again, and only each owner's own jobs go shortest first.
 
-A factory night with `--verdicts-only` has one task a revision, with a fixed estimate, so it goes first come, first served, as before.
+A factory night with `--verdicts-only` has one task a revision, with a fixed estimate, so it goes first come, first served, but for [faulty revisions](the-night-on-machines.md#faulty-revisions-start-early).
 
 ## `submit`
 

@@ -50,5 +50,8 @@ On 400 machines no revision waits, so the night should be like the second row: 8
 
 ## A spare core that was passed round
 
-A test that was run on one more node showed an older fault. With six like searches on seven cores, the allocator moved the spare core to another search about every second. A search falls behind by its move, so the next always seemed the longest.
-Two groups now exchange their sizes only if the one that grows has twice as much work left. In the simulation, six searches of 1e8 states took 374 s with 408 moves, and now take 111 s with 6. It was not timed on real nodes.
+A test that was run on one more node showed an older fault. With six like searches on seven cores, the allocator moved the spare core to another search about every second. Without a forecast a search is judged by its work so far, and it falls behind by its move, so the next always seemed the longest.
+Such a search now exchanges sizes with another only if that has twice as much work left. In the simulation, six searches of 1e8 states took 374 s with 408 moves, and now take 111 s with 6. It was not timed on real nodes.
+
+With true forecasts those searches still take 146 s and 77 moves. The same rule for them gave 111 s, but moved four simulated heavy nights by -2% to +1%, which is past the bound of `SimulatedNightTest`.
+Five narrower forms of the rule did so too. It was left out, and has a test that is expected to fail. That bound has 0.2% of slack on its two seeds, and two other seeds miss it with either rule.

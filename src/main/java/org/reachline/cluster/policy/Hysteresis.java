@@ -105,9 +105,14 @@ final class Hysteresis {
         grow(receiver.grant, receiver.cores, willing);
     }
 
-    /** Whether the donor would then end about as late as the receiver does now. Like tasks would else pass a spare core round for ever. */
+    /**
+     * Whether the donor would then end about as late as the receiver does now. A search without a forecast is judged by its work so far, and so
+     * seems the shorter for having moved. Like searches would else pass a spare core round for ever.
+     */
     private static boolean onlyTradePlaces(Target donor, Target receiver) {
         return donor.grant.demand.needed()
+                && donor.grant.searching()
+                && donor.grant.demand.outlook().expectedMillis() == 0
                 && donor.cores == receiver.grant.cores
                 && donor.grant.cores == receiver.cores
                 && receiver.grant.remainingMillis < LEAST_LEAD_TO_TRADE * donor.grant.remainingMillis;

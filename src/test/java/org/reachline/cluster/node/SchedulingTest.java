@@ -14,6 +14,7 @@ import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
+import org.reachline.testing.KnownIssue;
 
 /**
  * What the scheduler does in particular situations. All times are simulated: a core counts a million states a second.
@@ -317,11 +318,14 @@ class SchedulingTest {
 
     @Test
     void likeTasksDoNotPassASpareCoreRound() {
-        Simulation cluster = Simulation.settled(7);
-        cluster.submit("ann", NO_REUSE, tasks(0, 6, 1e8));
-        cluster.time.pass(60_000);
+        assertThat(movesOfSixOnSevenCores(tasks(0, 6, 1e8))).isLessThan(6);
+    }
 
-        assertThat(cluster.attempts.stream().mapToInt(attempt -> attempt.group.moves).sum()).isLessThan(6);
+    @Test
+    @KnownIssue(because = "the same exchanges shorten heavy nights a little", failsWith = "moves")
+    void likeTasksWithForecastsDoNotPassASpareCoreRound() {
+        List<SimulatedTask> forecast = tasks(0, 6, 1e8).stream().map(task -> task.forecast(1)).toList();
+        assertThat(movesOfSixOnSevenCores(forecast)).as("moves").isLessThan(6);
     }
 
     @Test
@@ -655,6 +659,13 @@ class SchedulingTest {
         return cluster.attempts.stream()
                 .filter(attempt -> attempt.task.id() == task)
                 .toList();
+    }
+
+    private static int movesOfSixOnSevenCores(List<SimulatedTask> tasks) {
+        Simulation cluster = Simulation.settled(7);
+        cluster.submit("ann", NO_REUSE, tasks);
+        cluster.time.pass(60_000);
+        return cluster.attempts.stream().mapToInt(attempt -> attempt.group.moves).sum();
     }
 
     /** Has so many nodes beside the catalog's majority, which no job gets. */

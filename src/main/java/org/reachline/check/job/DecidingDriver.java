@@ -433,7 +433,8 @@ final class DecidingDriver implements Job {
             part.found().forEach(found::putIfAbsent);
             shares.putAll(part.shares());
         });
-        return new DecidedResult(label, board.get(), found, shares, deciders.answeredFromStore(), deciders.savedMillis());
+        return new DecidedResult(
+                label, board.get(), found, shares, deciders.answeredFromStore(), deciders.savedMillis());
     }
 
     private void finish(Result last) {

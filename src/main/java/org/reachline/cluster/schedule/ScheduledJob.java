@@ -190,7 +190,9 @@ final class ScheduledJob {
         verdicts = known;
         account.noteAdvance();
         if (known.failed() > 0 && entry.job().options().verdictsOnly()) {
-            awaited.stream().filter(task -> task.spec.decides() && !task.spec.onlyWalks()).forEach(task -> task.expectAtLeast(FAULTY_MODEL_MILLIS));
+            awaited.stream()
+                    .filter(task -> task.spec.decides() && !task.spec.onlyWalks())
+                    .forEach(task -> task.expectAtLeast(FAULTY_MODEL_MILLIS));
         }
     }
 

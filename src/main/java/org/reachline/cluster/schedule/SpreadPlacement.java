@@ -129,10 +129,18 @@ final class SpreadPlacement {
             return new Offer(allowed, Math.clamp(allowed.size(), 1, nodes));
         }
         List<WorkerHost> hosts = new ArrayList<>(
-                nodes <= plainNodes ? fleet.offCatalog(run.unshieldedAmong(usable, fleet)) : responsive);
+                nodes <= plainNodes
+                        ? fleet.offCatalog(run.unshieldedAmong(usable, fleet))
+                        : withFewMembers(run, responsive, nodes));
         hosts.removeAll(hanging);
         hosts.removeIf(tooSmall);
         return new Offer(run.roomyAmong(hosts), nodes);
+    }
+
+    /** Keeps to the members that a run's job may have, if that leaves it so many nodes. */
+    private List<WorkerHost> withFewMembers(Run run, List<WorkerHost> hosts, int nodes) {
+        List<WorkerHost> unshielded = run.unshieldedAmong(hosts, fleet);
+        return unshielded.size() >= nodes ? unshielded : hosts;
     }
 
     private long leastNodeBytes(Run run) {

@@ -154,7 +154,8 @@ class DecidingTasksTest {
             SimulatedTask task = SimulatedTask.composition(id, faulty ? 60 : 8).expecting(new Estimate(10_000, 8));
             cluster.submit("owner " + id % 120, OPTIONS, List.of(task));
             cluster.nodes.forEach(node -> node.lastDriver = null);
-            assertThat(cluster.time.runUntil(() -> lastDriver(cluster).isPresent(), 1_000)).isTrue();
+            assertThat(cluster.time.runUntil(() -> lastDriver(cluster).isPresent(), 1_000))
+                    .isTrue();
             Engine.TaskRequests driver = lastDriver(cluster).orElseThrow();
             if (faulty && found) {
                 cluster.time.after(5_000, () -> driver.show(new VerdictsSoFar(0, 1, 9, List.of(), List.of("takt"))));
@@ -165,7 +166,9 @@ class DecidingTasksTest {
     }
 
     private static Optional<Engine.TaskRequests> lastDriver(Simulation cluster) {
-        return cluster.nodes.stream().flatMap(node -> Stream.ofNullable(node.lastDriver)).findAny();
+        return cluster.nodes.stream()
+                .flatMap(node -> Stream.ofNullable(node.lastDriver))
+                .findAny();
     }
 
     private static SimulatedTask revision(int id) {

@@ -322,10 +322,13 @@ class SchedulingTest {
     }
 
     @Test
-    @KnownIssue(because = "the same exchanges shorten heavy nights a little", failsWith = "moves")
+    @KnownIssue(because = "the same exchanges shorten heavy nights a little", failsWith = "moves of the spare core")
     void likeTasksWithForecastsDoNotPassASpareCoreRound() {
-        List<SimulatedTask> forecast = tasks(0, 6, 1e8).stream().map(task -> task.forecast(1)).toList();
-        assertThat(movesOfSixOnSevenCores(forecast)).as("moves").isLessThan(6);
+        List<SimulatedTask> forecast =
+                tasks(0, 6, 1e8).stream().map(task -> task.forecast(1)).toList();
+        assertThat(movesOfSixOnSevenCores(forecast))
+                .as("moves of the spare core")
+                .isLessThan(6);
     }
 
     @Test
@@ -665,7 +668,9 @@ class SchedulingTest {
         Simulation cluster = Simulation.settled(7);
         cluster.submit("ann", NO_REUSE, tasks);
         cluster.time.pass(60_000);
-        return cluster.attempts.stream().mapToInt(attempt -> attempt.group.moves).sum();
+        return cluster.attempts.stream()
+                .mapToInt(attempt -> attempt.group.moves)
+                .sum();
     }
 
     /** Has so many nodes beside the catalog's majority, which no job gets. */

@@ -102,6 +102,22 @@ class ShieldedMembersTest {
     }
 
     @Test
+    void aSpreadThatNeedsOneMemberGetsNoMoreThoughTheOtherNodesAreBusier() {
+        Simulation cluster = Simulation.settled(13);
+        IntStream.range(1, 11)
+                .forEach(id -> cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(id, 60))));
+        cluster.time.pass(5_000);
+        cluster.submit(
+                "ann", new CheckOptions(false, CheckOptions.Method.AUTO, 11, Long.MAX_VALUE, false, 5_000), tasks(1));
+        cluster.time.pass(5_000);
+
+        assertThat(cluster.attempts.getLast().spec.members())
+                .hasSize(11)
+                .filteredOn(member -> cluster.members.contains(member.peer()))
+                .hasSize(1);
+    }
+
+    @Test
     void theMembersWorkAtOnceWhenAllWorkersAreStopped() {
         Simulation cluster = Simulation.settled(8);
         cluster.nodes.stream().skip(3).forEach(SimulatedNode::stop);

@@ -8,6 +8,7 @@ import org.reachline.model.Switch;
 import org.reachline.model.Transition.Take;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
+import org.reachline.states.symbolic.loop.FreeLoop;
 import org.reachline.states.symbolic.loop.ScanCycle;
 
 /** How the clock values of a marking are held. */
@@ -19,7 +20,7 @@ public enum ClockSetKind {
 
     // Lines in tenths of a second stay below these, and lines in milliseconds pass one. The figures are in
     // journal/zones.md.
-    private static final long LONG_MEDIAN_TIMER = 200;
+    private static final long LONG_MEDIAN_TIMER = FreeLoop.LONG_TIMER;
     private static final long WIDE_MEDIAN_WINDOW = 50;
     private static final long WIDE_WINDOW = 500;
 

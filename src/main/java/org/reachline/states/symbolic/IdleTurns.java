@@ -20,9 +20,6 @@ import org.reachline.states.symbolic.loop.ScanCycle;
  * a PLC line is expanded several times as often. An {@link IdleTurn} takes many turns at once. The figures are in {@code journal/zones.md}. One thread uses it at a time.
  */
 public final class IdleTurns {
-    /** A loop is short if it turns so often during the longest timer. */
-    private static final int LEAST_TURNS_PER_TIMER = 4;
-
     /** Keeps a visit brief. The search takes any further turns in its usual way. */
     private static final int MOST_TURNS = 256;
 
@@ -62,8 +59,7 @@ public final class IdleTurns {
 
     /** The zones of an exact loop's turns merge only as products of its period. */
     private static List<FreeLoop> loopsOf(IndexedNet net, ScanCycle scan) {
-        return FreeLoop.allOf(net, _ -> true).stream()
-                .filter(loop -> loop.period() * LEAST_TURNS_PER_TIMER <= FreeLoop.longestTimerOf(net))
+        return FreeLoop.shortOf(net).stream()
                 .filter(loop -> loop.period() == scan.period()
                         || !loop.transitions().stream().allMatch(index -> FreeLoop.isExact(net, index)))
                 .toList();

@@ -22,8 +22,22 @@ import org.reachline.semantics.step.IndexedNet;
  * @param period the least time of a turn, which is above 0
  */
 public record FreeLoop(List<Integer> transitions, List<Integer> places, long period) {
+    /** Beside a timer that lasts so long, sets are likely to be zones. */
+    public static final long LONG_TIMER = 200;
+
+    /** A loop is short if it turns so often during the longest timer. */
+    private static final int LEAST_TURNS_PER_TIMER = 4;
+
+    /** Returns the loops that are short beside the net's longest timer. */
+    public static List<FreeLoop> shortOf(IndexedNet net) {
+        long longest = longestTimerOf(net);
+        return allOf(net, _ -> true).stream()
+                .filter(loop -> loop.period * LEAST_TURNS_PER_TIMER <= longest)
+                .toList();
+    }
+
     /** Returns the loops of some of a net's transitions. Where several take the same token, the earliest counts. */
-    public static List<FreeLoop> allOf(IndexedNet net, IntPredicate eligible) {
+    private static List<FreeLoop> allOf(IndexedNet net, IntPredicate eligible) {
         int[] free = IntStream.of(net.spontaneous())
                 .filter(index -> isFree(net.transition(index)) && eligible.test(index))
                 .toArray();
@@ -87,7 +101,7 @@ public record FreeLoop(List<Integer> transitions, List<Integer> places, long per
                 cycle.stream().mapToLong(index -> takeOf(net, index).earliest()).sum());
     }
 
-    public static long longestTimerOf(IndexedNet net) {
+    static long longestTimerOf(IndexedNet net) {
         return IntStream.range(0, net.placeCount()).mapToLong(net::stop).max().orElse(0);
     }
 

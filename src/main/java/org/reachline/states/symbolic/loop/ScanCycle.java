@@ -89,10 +89,19 @@ public final class ScanCycle {
         return period;
     }
 
-    /** Whether its token passes a place of a configuration. */
-    public boolean passes(int configuration, int place) {
-        FreeLoop loop = loopOf(configuration);
-        return loop != null && loop.places().contains(place);
+    /**
+     * Returns the places of the loop that turns most often in a configuration: this cycle, or else the shortest loop beside a long timer. A search
+     * is up to four times as fast if it finishes that loop's turns within a round, and steps back skip idle turns only within one owner.
+     */
+    public List<Integer> busiestPlaces(int configuration, IndexedNet net) {
+        FreeLoop own = loopOf(configuration);
+        if (own != null || FreeLoop.longestTimerOf(net) < FreeLoop.LONG_TIMER) {
+            return own == null ? List.of() : own.places();
+        }
+        return FreeLoop.shortOf(net).stream()
+                .min(Comparator.comparingLong(FreeLoop::period))
+                .map(FreeLoop::places)
+                .orElse(List.of());
     }
 
     public @Nullable FreeLoop loopOf(int configuration) {

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.semantics.step.IndexedNet;
@@ -33,14 +32,14 @@ public final class Fields {
         }
     }
 
-    /** The first word begins with {@code reservedBits} for something else. The {@link #clockHash} leaves out the places of a scan cycle, so that one owner has all markings of an idle turn. */
+    /** The first word begins with {@code reservedBits} for something else. The {@link #clockHash} leaves out the {@code unhashed} places. */
     Fields(
             IndexedNet net,
             int configuration,
             PlaceOrder order,
             List<PlaceComponent> components,
             int reservedBits,
-            IntPredicate isOfScan,
+            List<Integer> unhashed,
             CounterBits counterBits) {
         List<Wish> wishes = new ArrayList<>();
         for (PlaceComponent component : components) {
@@ -70,7 +69,7 @@ public final class Fields {
         clockHashOfPlace = new int[net.placeCount()];
         Arrays.setAll(
                 clockHashOfPlace,
-                place -> net.stop(place) == 0 || isOfScan.test(place)
+                place -> net.stop(place) == 0 || unhashed.contains(place)
                         ? 0
                         : HashCommon.murmurHash3(order.classOf(configuration, place) + 1));
         timed = Arrays.stream(all)

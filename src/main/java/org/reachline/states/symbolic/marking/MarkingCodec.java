@@ -64,7 +64,7 @@ public final class MarkingCodec {
                         order,
                         components.get(configuration),
                         configurationBits,
-                        place -> scan.passes(configuration, place),
+                        scan.busiestPlaces(configuration, nets.get(configuration)),
                         (placeClass, component, index) -> counterBits(largest[placeClass], component, index)));
         words = Arrays.stream(fields).mapToInt(Fields::words).reduce(PackedWords.FEWEST, Math::max);
         overflowBits = new int[nets.size() * words];

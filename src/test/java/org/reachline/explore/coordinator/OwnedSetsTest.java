@@ -139,6 +139,28 @@ class OwnedSetsTest {
         }
     }
 
+    /** A pass that took a round for each of these scans would not end. The stroke may end just after a scan, so it is seen up to 10 later. */
+    @Test
+    void strokesOfAHundredMillionScansAreJudgedExactly() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+      module Scan { output event solve = run  place waiting = 1, solving
+        transition sample : waiting[10, 10] -> solving  transition run : solving -> waiting }
+      module Cylinder { input event solve  place moving = 1, out, dwelling
+        transition arrive : moving[900000003, 1000000000] -> out  transition see : out -> dwelling on solve
+        transition leave : dwelling[500000001, inf] -> moving on solve }
+      configuration Line { instance scan : Scan  instance c : Cylinder  connect scan.solve -> c.solve }
+      property seen : c.leave leads to c.see after 900000000 within 1000000020
+      property rests : AG AF c.dwelling  property works : live c.leave"""));
+        Task task = new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
+        try (Owners owners = new Owners(task, 1, 1, 0, Method.ZONES)) {
+            List<Verdict> verdicts = ClaimJudge.judge(task, owners.sets);
+
+            assertThat(verdicts).hasSize(3).allMatch(Verdict::holds);
+            assertThat(verdicts.getFirst().least()).isEqualTo(900_000_010);
+            assertThat(verdicts.getFirst().value()).isEqualTo(1_000_000_010);
+        }
+    }
+
     @Test
     void aRememberedPathDoesNotGoOnThroughAnExit() {
         Model line = Models.parse("""

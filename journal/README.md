@@ -82,6 +82,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Large sets of clock values](large-sets.md)
 - [Thin sets at the price of single states](thin-sets.md)
 - [Zones for timers in milliseconds](zones.md)
+- [Products for an exact scan cycle](exact-scans.md)
 - [Words beside the diagrams](words.md)
 - [Words in a group of 64 machines](words-in-groups.md)
 - [One thread's speed on sets of clock values](one-threads-speed.md)

@@ -125,8 +125,7 @@ The choice reads only the nets. Of about 60 lines in tenths, all but a furnace h
 Lines in milliseconds have a median timer of 200 or more, even with tolerances of 0.2%. The smallest line of modes stayed below that, so a median window of 50 counts too.
 
 An exact loop cuts zones by its period. With a scan of 10, zones and diagrams took 7 and 7 s, 18 and 16 s, and over 33 and 9 s. With a scan of 100 they were equal. So a period under 25 stays on diagrams.
-Products of two zones, which the prototype showed to be far faster there, are not built. They count a scan of 10 beside strokes of 10 s in 0.15 s, where we do not end. But a check also judges its properties on the same sets,
-and the prototype's steps back took 5 s with strokes of 1 s and over 25 s with 10 s. So they would need a third kind of set, some 900 lines by estimate, for a count that a check with properties could not finish anyway.
+That now holds only for a loop that is no [scan cycle](exact-scans.md). Products were first put off, since the prototype's steps back on them were too slow to judge what they counted.
 
 At first, an automatic check of a line that takes 8 s was not counted in 60 s. The race between methods compared composition's states with the search's zones, and gave composition the lead.
 Beside zones, composition now shows only its first state, and gets its usual small share.
@@ -196,7 +195,7 @@ The same machine and options, with at most five checks at a time. A range is of 
 Part of the gain on short checks is probably the quieter machine, and part that the start cache now holds the classes of zones and of backward passes. Those two were not measured apart.
 The PLC line gained little from `IdleTurns`, probably since most of its markings count scans and so have no idle turn. It still expands about ten zones for each that it keeps.
 
-One small model ends on neither kind: two free cycles of about 40 units beside two ovens of 6,000 and 9,000. It has only a few thousand zones, but each cycle widens them a little, and nearly every offer is news.
+One small model still ends on neither kind: two free cycles of about 40 units beside two ovens of 6,000 and 9,000. It has only a few thousand zones, but each cycle widens them a little, and nearly every offer is news.
 Ten times the cuts, idle turns, and dropping each zone that its neighbours cover all left it unfinished after 20 s.
 
 **Threads.** Sixteen gain 6.2 times on the transfer line and 7.5 on the PLC line, against a target of 10. They do no more work than one: 69 against 77 million units on a smaller transfer line.
@@ -261,10 +260,28 @@ A further model tested the idle turns, the turn at run time and the shorter bise
 **A kept graph had no turn.** A line of 1.2e11 states that took 14 s did not end in 60 s with `--keep-graph`, since a graph of zones was sought only where the nets speak for zones.
 It is now also sought where a search may have turned. An export of that line is refused with its size for the same reason.
 
-`ZoneCostTest` holds the two limits by counted work. With strokes of 100, 1,000 and 10,000, a scan of 10 to 11 takes 0.03, 0.27 and 2.5 million units, and an exact one 0.02, 2.2 and over 20.
+`ZoneCostTest` held two limits by counted work, of which the first is [gone](exact-scans.md). With strokes of 100, 1,000 and 10,000, a scan of 10 to 11 took 0.03, 0.27 and 2.5 million units, and an exact one 0.02, 2.2 and over 20.
 Two free cycles beside ovens of 60, 600 and 6,000 take 1.7, 13 and over 20.
 
 The watchdog of 2,000,000 units still costs more than in 0.6.0: 16.6, 19.1 and 20.5 s of processor time, against 14.4, 14.3 and 14.7 s, run alternately. Exploring and composing alone are each a fifth to a third slower, in single runs. The cause was not found.
+
+## A third try at speed
+
+Work is counted in millions of units, which the load of the machine does not change.
+
+**The order for a scan, again.** A set that stays in its group of shards joins the present round, and a group is a hash of the marked timed places. So each scan took two rounds, and sent a thin set on to all later markings meanwhile.
+Products needed the markings of one scan in one group, and the same turned out to help a scan with a tolerance. The hash now leaves out the places of the shortest free loop, where timers are long.
+
+| Tried alone | PLC line of 81,000 zones | PLC line of 750,000 | Transfer | Safety cells | Kept |
+|---|---|---|---|---|---|
+| Before | 93 | @PLC0@ | 76 | 282 | |
+| The scan's places left out of the hash | 25 | @PLC1@ | | | Yes. Five other lines changed by 5% or less. |
+| Admitting an eighth of the new markings at a time | 65 | 827, with the row above | 80 | 248 | No: rounds get two to three times narrower, which threads need. |
+| Admitting every 20 rounds, and not only at rest | Over 339 | | | | No |
+
+**Plans.** The medium factory line holds 790 MB for 300,000 zones. A histogram of the heap showed 642,000 actions, 331,000 layouts and 73,000 timings. Each mode has its own stops, so few are shared.
+They are now forgotten in a collection when memory is short. With 600 MiB the search had run out of memory and gone to disk. It now ends in memory, in 12.2 s against 10.3, and counts in 9.6 s against 3.3.
+Making them still takes a quarter of that search. The line meets its target threefold, so that was left.
 
 ## Two questions for borrowed machines
 

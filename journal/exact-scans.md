@@ -1,0 +1,80 @@
+# Products for an exact scan cycle
+
+## The problem
+
+A PLC scans every 10 ms exactly, and its strokes take seconds. A clock that began at a scan is always a whole number of periods ahead of the scan's own, and a zone can hold only one such number.
+So three cylinders with strokes of 1 s had 3.2 million zones, and with strokes of 10 s neither zones nor diagrams ended. A C++ prototype, written by a model, counted that in 0.15 s with *products*: each clock is
+`period * turns + rest`, and a set is a union of a zone of the turns times a zone of the rests. But it took over 25 s to judge a property, since each step back went back one scan.
+
+Times are processor time on a machine with twice as many busy threads as cores, unless they say "quiet".
+
+## One matrix, not a third kind of set
+
+| Option | Cost | |
+|---|---|---|
+| A third `SetKind`, with a store of its own | About 900 lines that repeat the zones' | Not built |
+| Two matrices side by side | 0.6 times the cells, but a second version of the tree, the hull test and the counter | Not built |
+| One matrix of twice the rows, with no bound between a turn and a rest | A hull must drop such bounds, and a subtraction must not cut along them. That is all. | Chosen |
+
+Unions, trees, counts, messages, checkpoints, the disk and kept graphs therefore did not change. `ZoneForm` has the few operations that differ.
+
+- **One operation carries all.** A bound on `x - y` holds for all rests up to some difference of the turns, and each of the next one or two differences is a piece. Guards, deadlines and stops are that.
+  The prototype instead cut the turns at every constant before a wait, and gave up where time passed without a scan. Here such a wait is some turns and a rest, so a scan may halt.
+- **Any phase is right.** A set's layout knows stops and not places, so the scan's clock is taken to be the first with its stop. A wrong guess costs pieces, and never an answer.
+  To test that, 900 random models were given arbitrary periods and phases, and all agreed with the interpreter.
+- **Steps back need no copies of rows.** The prototype put the target's rows beside the source's. `MappedRows` cuts the moments until the move is a shift, and serves both directions, and plain zones too.
+- **A time is a clock with a stop at 0.** Plain zones drop the upper bounds of a longest time. A product cannot, since its lower bounds are in several pieces.
+
+## Idle scans
+
+Products alone make the sets small, but still take a round for each scan.
+
+**Forwards, guess and check.** `IdleTurn` lets the running clocks of a turn's image grow up to their next constants, and keeps the zones that lie within that image and their own.
+A turn raises a clock, so that is an induction, and a bad guess costs only time. It needs no exact period, so it also serves a scan of 10 to 11 once the turns overlap. Such a scan beside strokes of 5 s took 10,583 units in a usual round, and now 789.
+The guess is tried at turns 1, 2, 4 and so on after its last success. Trying at every turn made no difference on three lines.
+
+**Backwards, by convexity.** If every point of a product can take an idle turn, and a point of it lies in the news some periods later and still in the product, then so does every point between.
+`IdleScans` finds those products with the usual steps back, for some path and for every path. It sees only one owner's markings, so the hash that groups markings now leaves out the scan's places.
+
+**Differences had to overlap.** I had expected that to be enough. But the pass for every path subtracts from what is left again and again, and disjoint pieces keep cuts that neither operand has.
+A marking with 3 products had 17, 175, 623 and 1,983 left in turn. `ZoneRemainder` gives the whole part beyond each side instead, and drops those that lie in one other.
+
+| Seconds in that pass | Strokes of 1 s | Of 10 s |
+|---|---|---|
+| Disjoint pieces | 4.6 | Over 12 |
+| Overlapping, with full merging | 1.6 | 5.6 |
+| Overlapping, with inclusion only (chosen) | 0.6 | 2.0 |
+
+On four lines of plain zones the overlapping pieces were 6 to 34% slower, so those keep the disjoint ones.
+
+## Figures
+
+| Search and count alone | Zones before | Products | Seconds |
+|---|---|---|---|
+| Three cylinders, strokes of 1 s | 3.2 million | 2,576 | 0.5 |
+| The same, 10 s | No end | 2,406 | 0.4 |
+| Four cylinders, 1 s | | 5,216 | 0.7 |
+| Two cylinders and a lamp of exactly 500 | 1.8 million | 803 | 0.4 |
+| Two cylinders and a lamp of exactly 7 | | 4,902 | 0.8 |
+| A transfer line of two stations that load at a scan | | 5,822 | 1.2 |
+| Three cylinders, strokes of 0.2 s | 251,000, in 3.9 s | 9,923 | 4.7 |
+
+The last line is the one loss. A transfer line of three stations, with seven timers that do not wait for the scan, had 59,000 products after 8 s, and the prototype passes 100 s on it.
+Each clock that begins between two scans has a rest of its own, and the carries between those multiply.
+
+@QUIET@
+
+Traces skip nothing, since each has an edge for every scan. Their searches are now the largest part of such a check.
+
+## The choice
+
+A task gets products if its shortest exact loop with a token is shorter than 25, or turns 50 times during the longest timer, and runs in every configuration that has such a timer.
+The first bound is where plain zones had lost to diagrams. The second was a guess, and proved near the crossing: on the transfer line products took 18 million units of work against 39 at 59 turns, and 8 against 2 at 18 turns.
+A loop without a token stays on diagrams, with their trial of zones, since every long wait would be cut by a period that means nothing.
+
+## How it was checked
+
+- The oracle agreed on 900 random scanned presses, with 8,508 longest and shortest times. They have `fair`, `rare`, `after`, local properties, switches in the middle of a scan, and scans that halt. 400 of them ran with the steps back over idle scans.
+- The seeded tests hold counts to the interpreter, verdicts to the definitions on owners, threads and disk, and 240 simulated searches to both under faults.
+- That simulation first asked for 3.5 times a node's memory, as for other lines, and one seed ran out. Its largest marking has 18 of 45 states, and so could not fit. The new test asks for 1.5 times.
+- One mistake was found, by the first count: a helper read the period before the constructor had set it.

@@ -62,8 +62,6 @@ On four lines of plain zones the overlapping pieces were 6 to 34% slower, so tho
 The last line is the one loss. A transfer line of three stations, with seven timers that do not wait for the scan, had 59,000 products after 8 s, and the prototype passes 100 s on it.
 Each clock that begins between two scans has a rest of its own, and the carries between those multiply.
 
-@QUIET@
-
 Traces skip nothing, since each has an edge for every scan. Their searches are now the largest part of such a check.
 
 ## The choice

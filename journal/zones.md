@@ -274,8 +274,8 @@ Products needed the markings of one scan in one group, and the same turned out t
 
 | Tried alone | PLC line of 81,000 zones | PLC line of 750,000 | Transfer | Safety cells | Kept |
 |---|---|---|---|---|---|
-| Before | 93 | @PLC0@ | 76 | 282 | |
-| The scan's places left out of the hash | 25 | @PLC1@ | | | Yes. Five other lines changed by 5% or less. |
+| Before | 93 | | 76 | 282 | |
+| The scan's places left out of the hash | 25 | About 900 | | | Yes. Five other lines changed by 5% or less. |
 | Admitting an eighth of the new markings at a time | 65 | 827, with the row above | 80 | 248 | No: rounds get two to three times narrower, which threads need. |
 | Admitting every 20 rounds, and not only at rest | Over 339 | | | | No |
 

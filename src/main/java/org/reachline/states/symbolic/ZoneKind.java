@@ -43,9 +43,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     /** By a layout and another, the way from the first into the coarsest that can hold both. */
     private final Long2ObjectOpenHashMap<LayoutMap> fits = new Long2ObjectOpenHashMap<>();
 
-    /** Lets time pass on what the first form gives. */
-    private final ZoneForm secondForm;
-
+    private final Waiting waiting;
     private final Zone zone = new Zone();
     private final Zone later = new Zone();
     private final ZoneUnion result;
@@ -68,7 +66,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         this.store = store;
         scan = setting.codec().scan();
         form = ZoneForm.of(scan.period());
-        secondForm = form.another();
+        waiting = new Waiting(form);
         result = form.newUnion();
         listMoments = (_, moments, _) -> result.append(moments.store());
         layouts = setting.layouts();
@@ -232,7 +230,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         int rows = form.sizeOf(timing.momentRows);
         result.clear(rows);
         for (long[] stored : states.zones()) {
-            form.forEachPart(zone.loadWithZeros(stored, states.rows, rows), timing.due, listMoments);
+            waiting.forEachPart(zone.loadWithZeros(stored, states.rows, rows), timing.due, listMoments);
         }
         store.addWork((long) result.count() * rows);
         return store.make(states.label, null, result);
@@ -259,12 +257,12 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         Waiting.Receiver afterRest =
                 (_, _, steps) -> found[0] |= wanted == Rest.ANY || steps == (wanted == Rest.WITH_STEP);
         for (int index = 0; index < states.count && !found[0]; index++) {
-            form.forEachPart(
+            waiting.forEachPart(
                     zone.loadWithZeros(states.zones()[index], states.rows, form.sizeOf(timing.momentRows)),
                     timing.due,
                     (part, _, ends) -> {
                         if (!ends) {
-                            secondForm.forEachPart(later.load(part), timing.possible, afterRest);
+                            waiting.forEachPart(later.load(part), timing.possible, afterRest);
                         }
                     });
         }

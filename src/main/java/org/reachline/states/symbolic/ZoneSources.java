@@ -31,6 +31,7 @@ final class ZoneSources implements SourceFinder {
     private final ZoneKind kind;
     private final ZoneStore store;
     private final ZoneForm form;
+    private final Waiting waiting;
     private final TargetBounds targetBounds;
     private final EarlierTurns earlierTurns;
     private final Zone zone = new Zone();
@@ -54,6 +55,7 @@ final class ZoneSources implements SourceFinder {
         this.kind = kind;
         store = kind.store;
         form = kind.form.another();
+        waiting = new Waiting(form);
         targetBounds = new TargetBounds(form, this::addStarts);
         earlierTurns = new EarlierTurns(form);
         found = form.newUnion();
@@ -153,7 +155,7 @@ final class ZoneSources implements SourceFinder {
             if (timed != null) {
                 assignTime(states, waitRow + 1, longest, timed);
             }
-            form.forEachPart(zone, timing.due, receiver);
+            waiting.forEachPart(zone, timing.due, receiver);
         }
         boolean all = timed == null && found.count() > 0;
         for (int index = 0; all && index < states.count; index++) {

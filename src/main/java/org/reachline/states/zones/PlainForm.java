@@ -1,10 +1,11 @@
 package org.reachline.states.zones;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.reachline.states.zones.Waiting.Applying;
 
 /** The {@link ZoneForm} in which each row is a row of the matrix, so that a bound never cuts a zone into several. */
 final class PlainForm extends ZoneForm {
-    private final Waiting waiting = new Waiting();
     private final ZoneStack running = new ZoneStack();
     private final Zone image = new Zone();
     private int[] startRows = {};
@@ -48,8 +49,16 @@ final class PlainForm extends ZoneForm {
     }
 
     @Override
-    public void forEachPart(Zone zone, Deadlines deadlines, Waiting.Receiver receiver) {
-        waiting.forEachPart(zone, deadlines, receiver);
+    void delay(Zone moments, @Nullable Applying applying) {
+        long[] cells = moments.cells;
+        for (int row = moments.size; row < moments.size * moments.size; row += moments.size) {
+            cells[row] += Zone.FOREVER;
+            for (Applying left = applying; left != null; left = left.others()) {
+                cells[row] = Math.min(
+                        cells[row],
+                        cells[row + left.deadline().row()] + left.deadline().value());
+            }
+        }
     }
 
     @Override

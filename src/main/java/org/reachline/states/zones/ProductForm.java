@@ -2,8 +2,7 @@ package org.reachline.states.zones;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.reachline.states.zones.Deadlines.Bound;
-import org.reachline.states.zones.Deadlines.Deadline;
+import org.reachline.states.zones.Waiting.Applying;
 
 /**
  * The {@link ZoneForm} beside a scan cycle with an exact period. There a clock that began at a scan is always a whole number of periods ahead
@@ -21,9 +20,6 @@ final class ProductForm extends ZoneForm {
     private final Zone source = new Zone();
     private final Zone image = new Zone();
     private int[] startRows = {};
-
-    /** The deadlines that apply to a part, as a list. */
-    private record Applying(Deadline deadline, @Nullable Applying others) {}
 
     ProductForm(long period) {
         this.period = period;
@@ -119,58 +115,15 @@ final class ProductForm extends ZoneForm {
                         late, row, 0, bounds.highs[index], within -> giveWithin(within, bounds, index + 1, receiver)));
     }
 
-    @Override
-    public void forEachPart(Zone zone, Deadlines deadlines, Waiting.Receiver receiver) {
-        cut(zone, deadlines.all, 0, null, receiver);
-    }
-
-    /** Cuts a part by whether each deadline from an index on applies. */
-    private void cut(Zone part, Deadline[] all, int first, @Nullable Applying applying, Waiting.Receiver receiver) {
-        for (int index = first; index < all.length; index++) {
-            Deadline deadline = all[index];
-            if (mayApply(deadline, part)) {
-                int next = index + 1;
-                cutByConditions(
-                        part,
-                        deadline.conditions(),
-                        0,
-                        deadline.row() == 0
-                                ? due -> giveMoments(due, push(due), null, true, receiver)
-                                : bound -> cut(bound, all, next, new Applying(deadline, applying), receiver),
-                        free -> cut(free, all, next, applying, receiver));
-                return;
-            }
-        }
-        letTimePass(part, applying, receiver);
-    }
-
-    private boolean mayApply(Deadline deadline, Zone part) {
-        for (Bound condition : deadline.conditions()) {
-            if (condition.value() + bound(part, condition.j(), condition.i()) < 0) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private void cutByConditions(Zone part, Bound[] all, int index, Consumer<Zone> meeting, Consumer<Zone> failing) {
-        if (index == all.length) {
-            meeting.accept(part);
-        } else {
-            Consumer<Zone> next = met -> cutByConditions(met, all, index + 1, meeting, failing);
-            split(part, all[index].i(), all[index].j(), all[index].value(), next, failing);
-        }
-    }
-
     /** A wait that a deadline keeps within one period is all rest. Any other is some turns and a rest below the period. */
-    private void letTimePass(Zone part, @Nullable Applying applying, Waiting.Receiver receiver) {
+    @Override
+    void delay(Zone moments, @Nullable Applying applying) {
         long longest = Zone.FOREVER;
         for (Applying left = applying; left != null; left = left.others()) {
             longest = Math.min(
                     longest,
-                    left.deadline().value() + bound(part, 0, left.deadline().row()));
+                    left.deadline().value() + bound(moments, 0, left.deadline().row()));
         }
-        Zone moments = push(part);
         int size = moments.size;
         for (int rest = 1; rest < size; rest += 2) {
             moments.cells[rest * size] += longest <= period ? longest : period - 1;
@@ -183,28 +136,6 @@ final class ProductForm extends ZoneForm {
             if (moments.low(turnsOf(row)) == moments.high(turnsOf(row))) {
                 moments.atMost(restOf(row), left.deadline().value() - period * moments.low(turnsOf(row)));
             }
-        }
-        giveMoments(part, moments, applying, applying != null, receiver);
-    }
-
-    /** Gives the moments that pass none of some deadlines. They are the zone that was pushed last, which it pops. */
-    private void giveMoments(
-            Zone part, Zone moments, @Nullable Applying applying, boolean ends, Waiting.Receiver receiver) {
-        giveUpTo(moments, applying, passed -> receiver.accept(part, passed, ends));
-        pop();
-    }
-
-    private void giveUpTo(Zone moments, @Nullable Applying applying, Consumer<Zone> receiver) {
-        if (applying == null) {
-            receiver.accept(moments);
-        } else {
-            Deadline deadline = applying.deadline();
-            forEachBounded(
-                    moments,
-                    deadline.row(),
-                    0,
-                    deadline.value(),
-                    early -> giveUpTo(early, applying.others(), receiver));
         }
     }
 

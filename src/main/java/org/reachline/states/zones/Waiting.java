@@ -1,12 +1,13 @@
 package org.reachline.states.zones;
 
-/** Lets time pass on zones. All rows but row 0 run, and none stops. One thread uses it at a time, and its receivers do not. */
-public final class Waiting {
-    private final ZoneStack parts = new ZoneStack();
-    private final Zone moments = new Zone();
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.reachline.states.zones.Deadlines.Bound;
+import org.reachline.states.zones.Deadlines.Deadline;
 
-    /** The indexes of the deadlines that apply to the part at hand. */
-    private int[] applying = {};
+/** Lets time pass on zones. All rows but row 0 run, and none stops. The thread of its form uses it. */
+public final class Waiting {
+    private final ZoneForm form;
 
     /** Takes one part of a zone, and may change its moments. */
     @FunctionalInterface
@@ -14,63 +15,85 @@ public final class Waiting {
         /**
          * Takes the points whose waits end by the same deadlines.
          *
-         * @param moments all that the points of the part pass, their first and last included
+         * @param moments those that the points of the part pass, their first and last included. They may come in several disjoint pieces.
          * @param ends whether a deadline ends their waits, which otherwise last {@link Zone#FOREVER}
          */
         void accept(Zone part, Zone moments, boolean ends);
     }
 
-    /** Cuts a zone into disjoint parts, to all of whose points the same deadlines apply, and gives each with its moments. */
-    public void forEachPart(Zone zone, Deadlines deadlines, Receiver receiver) {
-        if (applying.length < deadlines.all.length) {
-            applying = new int[deadlines.all.length];
-        }
-        parts.at(0).load(zone);
-        cut(0, deadlines.all, 0, 0, receiver);
+    /** The deadlines that apply to a part, as a list. */
+    record Applying(Deadline deadline, @Nullable Applying others) {}
+
+    public Waiting(ZoneForm form) {
+        this.form = form;
     }
 
-    private void cut(int depth, Deadlines.Deadline[] deadlines, int first, int applyingBefore, Receiver receiver) {
-        Zone part = parts.at(depth);
-        int count = applyingBefore;
-        for (int index = first; index < deadlines.length; index++) {
-            Deadlines.Deadline deadline = deadlines[index];
-            boolean applies = mayApply(deadline, part);
-            for (int condition = 0; applies && condition < deadline.conditions().length; condition++) {
-                Deadlines.Bound bound = deadline.conditions()[condition];
-                if (part.at(bound.i(), bound.j()) > bound.value()) {
-                    applies = bound.value() + part.at(bound.j(), bound.i()) >= 0;
-                    if (applies) {
-                        parts.at(depth + 1).load(part).constrain(bound.j(), bound.i(), -bound.value() - 1);
-                        part.constrain(bound.i(), bound.j(), bound.value());
-                        cut(depth + 1, deadlines, index + 1, count, receiver);
-                    }
-                }
-            }
-            if (applies && deadline.row() == 0) {
-                receiver.accept(part, moments.load(part), true);
+    /** Cuts a zone into disjoint parts, to all of whose points the same deadlines apply, and gives each with its moments. It changes the zone. */
+    public void forEachPart(Zone zone, Deadlines deadlines, Receiver receiver) {
+        cut(zone, deadlines.all, 0, null, receiver);
+    }
+
+    /** Cuts a part by whether each deadline from an index on applies. */
+    private void cut(Zone part, Deadline[] all, int first, @Nullable Applying applying, Receiver receiver) {
+        for (int index = first; index < all.length; index++) {
+            Deadline deadline = all[index];
+            if (mayApply(deadline, part)) {
+                int next = index + 1;
+                cutByConditions(
+                        part,
+                        deadline.conditions(),
+                        0,
+                        deadline.row() == 0
+                                ? due -> giveAtOnce(due, receiver)
+                                : bound -> cut(bound, all, next, new Applying(deadline, applying), receiver),
+                        free -> cut(free, all, next, applying, receiver));
                 return;
             }
-            if (applies) {
-                applying[count++] = index;
-            }
         }
-        moments.load(part).delay();
-        int rows = part.size;
-        for (int index = 0; index < count; index++) {
-            Deadlines.Deadline deadline = deadlines[applying[index]];
-            for (int row = rows; row < rows * rows; row += rows) {
-                moments.cells[row] = Math.min(moments.cells[row], part.cells[row + deadline.row()] + deadline.value());
-            }
-        }
-        receiver.accept(part, moments, count > 0);
+        Zone moments = form.push(part);
+        form.delay(moments, applying);
+        giveUpTo(moments, applying, passed -> receiver.accept(part, passed, applying != null));
+        form.pop();
     }
 
-    private static boolean mayApply(Deadlines.Deadline deadline, Zone part) {
-        for (Deadlines.Bound bound : deadline.conditions()) {
-            if (bound.value() + part.at(bound.j(), bound.i()) < 0) {
+    private boolean mayApply(Deadline deadline, Zone part) {
+        for (Bound condition : deadline.conditions()) {
+            if (condition.value() + form.bound(part, condition.j(), condition.i()) < 0) {
                 return false;
             }
         }
         return true;
+    }
+
+    private void cutByConditions(Zone part, Bound[] all, int first, Consumer<Zone> meeting, Consumer<Zone> failing) {
+        for (int index = first; index < all.length; index++) {
+            Bound condition = all[index];
+            if (form.bound(part, condition.i(), condition.j()) > condition.value()) {
+                int next = index + 1;
+                Consumer<Zone> goOn = met -> cutByConditions(met, all, next, meeting, failing);
+                form.split(part, condition.i(), condition.j(), condition.value(), goOn, failing);
+                return;
+            }
+        }
+        meeting.accept(part);
+    }
+
+    private void giveAtOnce(Zone part, Receiver receiver) {
+        receiver.accept(part, form.push(part), true);
+        form.pop();
+    }
+
+    /** Gives the moments that pass none of some deadlines. */
+    private void giveUpTo(Zone moments, @Nullable Applying applying, Consumer<Zone> receiver) {
+        for (Applying left = applying; left != null; left = left.others()) {
+            Deadline deadline = left.deadline();
+            if (form.bound(moments, deadline.row(), 0) > deadline.value()) {
+                Applying others = left.others();
+                form.forEachBounded(
+                        moments, deadline.row(), 0, deadline.value(), early -> giveUpTo(early, others, receiver));
+                return;
+            }
+        }
+        receiver.accept(moments);
     }
 }

@@ -157,13 +157,6 @@ public final class Zone {
         }
     }
 
-    /** Lets any time pass, up to {@link #FOREVER}. */
-    public void delay() {
-        for (int row = 1; row < size; row++) {
-            cells[row * size] += FOREVER;
-        }
-    }
-
     /** Becomes the least zone that holds itself and a stored one with as many rows. */
     public void hull(long[] matrix) {
         for (int cell = 0; cell < size * size; cell++) {

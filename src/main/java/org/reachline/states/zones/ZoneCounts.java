@@ -25,6 +25,7 @@ public final class ZoneCounts {
     private final MemoryAccount memory;
     private final long memoBytes;
     private final ZoneForm form;
+    private final Waiting waiting;
     private final ZoneUnion done;
     private final Zone zone = new Zone();
     private final Map<ZoneSet, List<long[]>> pieces = new HashMap<>();
@@ -64,6 +65,7 @@ public final class ZoneCounts {
 
     ZoneCounts(ZoneForm form, MemoryAccount memory) {
         this.form = form;
+        waiting = new Waiting(form);
         done = form.newUnion();
         this.memory = memory;
         memoBytes = Math.min(MOST_MEMO_BYTES, memory.limitBytes() / LIMIT_PER_MEMO_BYTE);
@@ -137,7 +139,7 @@ public final class ZoneCounts {
         Moments passed = new Moments(new ArrayList<>(), new ArrayList<>());
         int rows = start.set().rows;
         for (long[] piece : piecesOf(start.set())) {
-            form.forEachPart(
+            waiting.forEachPart(
                     zone.loadWithZeros(piece, rows, sizeWithWait(start.set())),
                     start.deadlines(),
                     (_, all, ends) -> (ends ? passed.ending() : passed.endless()).add(all.store()));

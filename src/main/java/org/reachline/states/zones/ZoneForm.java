@@ -1,6 +1,7 @@
 package org.reachline.states.zones;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How clocks lie in the matrix of a {@link Zone}, and what bounds and time do to them there: {@link PlainForm} or {@link ProductForm}.
@@ -106,8 +107,8 @@ public abstract sealed class ZoneForm permits PlainForm, ProductForm {
         }
     }
 
-    /** Lets time pass on all rows but row 0. The moments that it gives for one part are disjoint. Its receiver does not let time pass on this form. */
-    public abstract void forEachPart(Zone zone, Deadlines deadlines, Waiting.Receiver receiver);
+    /** Lets time pass on all rows but row 0, at least until the first of some deadlines. */
+    abstract void delay(Zone zone, Waiting.@Nullable Applying applying);
 
     /** Gives zones that make up what the points of a matrix become under a map. It does not change the matrix. */
     public abstract void forEachImage(long[] matrix, int size, RowMap map, Consumer<Zone> receiver);

@@ -118,7 +118,7 @@ class ZoneAlgebraTest {
                 }
             }
             Set<List<Long>> found = new HashSet<>();
-            new Waiting()
+            new Waiting(new PlainForm())
                     .forEachPart(
                             zone, Deadlines.of(boxes), (_, moments, _) -> found.addAll(RandomZones.pointsOf(moments)));
             assertThat(found.equals(expected)).as("round " + round).isTrue();

@@ -88,8 +88,8 @@ final class Leads implements WalkListener {
         for (int index = 0; index < count; index++) {
             int transition = transitions[index];
             int name = net.habits[transition];
-            int[] changes = net.changes[transition];
-            if (net.takes[transition].length > 0 && (index > 0 || net.beatsTimeout[transition])) {
+            int[] changes = net.transitions[transition].changes;
+            if (net.transitions[transition].takes.length > 0 && (index > 0 || net.beatsTimeout[transition])) {
                 long dwell = before.now() + wait - before.resetTimes()[changes[0]];
                 if (index > 0 && before.resetTimes()[changes[0]] > before.entryTime()) {
                     offer(Kind.SOONER, name, dwell, before);

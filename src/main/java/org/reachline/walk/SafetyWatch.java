@@ -119,7 +119,7 @@ final class SafetyWatch implements WalkListener {
 
     private Checks checksOf(WalkState state) {
         int configuration = state.configuration();
-        Checks made = new Checks(state.net().takes.length);
+        Checks made = new Checks(state.net().transitions.length);
         for (int number : targets.localQuestions.get(configuration)) {
             switch (targets.question(number)) {
                 case Question.InvariantHolds(int _, int index) ->

@@ -1,5 +1,6 @@
 package org.reachline.walk;
 
+import java.util.BitSet;
 import static org.reachline.semantics.step.WaitRange.FOREVER;
 
 import java.util.Arrays;
@@ -32,7 +33,12 @@ final class WaitTimer {
     private final Model model;
     private final WalkSignals signals;
     private final WalkFindings findings;
-    private final Map<Integer, Boolean> carryingSwitches = new HashMap<>();
+    private final boolean local;
+
+    /** The switches of which it is known whether they carry a wait, and those that do. */
+    private final BitSet knownSwitches = new BitSet();
+
+    private final BitSet carryingSwitches = new BitSet();
     private boolean triggered;
 
     /** The two sides in the present configuration: each is a condition, or else some transitions. */
@@ -56,6 +62,7 @@ final class WaitTimer {
         this.findings = findings;
         claim = (Claim.LeadsTo) targets.claim(question);
         model = targets.model;
+        local = claim.scope().isLocal();
     }
 
     boolean isOpen() {
@@ -84,10 +91,12 @@ final class WaitTimer {
     }
 
     void switching(int switchIndex) {
-        if (open && claim.scope().isLocal()) {
-            open = carryingSwitches.computeIfAbsent(
-                    switchIndex,
-                    index -> WaitCarrying.carries(model, model.switches().get(index), claim));
+        if (open && local) {
+            if (!knownSwitches.get(switchIndex)) {
+                knownSwitches.set(switchIndex);
+                carryingSwitches.set(switchIndex, WaitCarrying.carries(model, model.switches().get(switchIndex), claim));
+            }
+            open = carryingSwitches.get(switchIndex);
         }
     }
 
@@ -156,7 +165,7 @@ final class WaitTimer {
     private boolean fairnessMayForbidRest(WalkState state) {
         for (Fires fair : claim.scope().fair()) {
             for (int transition : signals.transitions(fair)) {
-                if (state.net().isEnabled(transition, state.marking())) {
+                if (state.net().transitions[transition].isEnabled(state.marking())) {
                     return true;
                 }
             }

@@ -128,11 +128,11 @@ final class WalkAgenda {
     void afterStep(int[] step, int count) {
         WalkNet net = state.net();
         for (int index = 0; index < count; index++) {
-            int[] changes = net.changes[step[index]];
+            int[] changes = net.transitions[step[index]].changes;
             for (int pair = 0; pair < changes.length; pair += 2) {
                 updateReaders(net, changes[pair]);
             }
-            if (net.takes[step[index]].length == 0 && entries[step[index]] != ABSENT) {
+            if (net.transitions[step[index]].takes.length == 0 && entries[step[index]] != ABSENT) {
                 update(net, step[index], true);
             }
         }
@@ -149,7 +149,7 @@ final class WalkAgenda {
     }
 
     private void update(WalkNet net, int transition, boolean clockWasReset) {
-        boolean enabled = net.isEnabled(transition, state.marking());
+        boolean enabled = net.transitions[transition].isEnabled(state.marking());
         if (entries[transition] != ABSENT && (clockWasReset || !enabled)) {
             remove(entries[transition]);
         }
@@ -161,7 +161,7 @@ final class WalkAgenda {
     private void add(IndexedNet net, int transition) {
         long opening = state.now();
         long closing = FOREVER;
-        for (Take take : net.timedTakes(transition)) {
+        for (Take take : state.net().transitions[transition].timedTakes) {
             long reset = state.resetTimes()[take.place()];
             opening = Math.max(opening, reset + take.earliest());
             closing = take.hasDeadline() ? Math.min(closing, reset + take.latest()) : closing;
@@ -205,7 +205,7 @@ final class WalkAgenda {
             return plan(transition, opening, closing);
         }
         long ownTimer = 0;
-        for (Take take : net.takes[transition]) {
+        for (Take take : net.transitions[transition].takes) {
             ownTimer = Math.max(ownTimer, net.indexed.stop(take.place()));
         }
         long scale = ownTimer > 0 && !net.operators[transition] ? ownTimer : 2 * net.longestTimer;

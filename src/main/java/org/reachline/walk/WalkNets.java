@@ -25,6 +25,7 @@ public final class WalkNets {
 
     public WalkNets(Model model) {
         this.model = model;
+        SharedTables shared = new SharedTables();
         List<List<Integer>> switches = model.switchesBySource();
         for (Configuration configuration : model.configurations()) {
             int index = nets.size();
@@ -32,7 +33,7 @@ public final class WalkNets {
                     .mapToInt(transition -> habitsByName.computeIfAbsent(transition.name(), _ -> habitsByName.size()))
                     .toArray();
             habits.add(own);
-            nets.add(Suppliers.memoize(() -> new WalkNet(model, index, own, Ints.toArray(switches.get(index)))));
+            nets.add(Suppliers.memoize(() -> new WalkNet(model, index, own, Ints.toArray(switches.get(index)), shared)));
         }
         mostPlaces = model.configurations().stream()
                 .mapToInt(configuration -> configuration.places().size())

@@ -37,7 +37,7 @@ final class WalkRaces {
         int transition = agenda.transition(entry);
         int[] followers = state.net().indexed.followers(transition);
         if (followers.length > 0 && random.nextInt(3) == 0) {
-            Take[] takes = state.net().indexed.timedTakes(one(followers, random));
+            Take[] takes = state.net().transitions[one(followers, random)].timedTakes;
             if (takes.length > 0) {
                 Take take = takes[random.nextInt(takes.length)];
                 long bound = take.hasDeadline() && random.nextBoolean() ? take.latest() + 1 : take.earliest();
@@ -58,7 +58,7 @@ final class WalkRaces {
         int transition = first;
         for (int links = random.nextInt(LONGEST_CHAIN + 1); links > 0; links--) {
             int[] forced = state.net().indexed.followers(transition);
-            Put[] puts = state.net().puts[transition];
+            Put[] puts = state.net().transitions[transition].puts;
             if (forced.length > 0 && (puts.length == 0 || random.nextBoolean())) {
                 transition = one(forced, random);
                 continue;
@@ -74,7 +74,7 @@ final class WalkRaces {
             }
             int next = random.nextInt(takers.length + testers.length);
             transition = next < takers.length ? takers[next] : testers[next - takers.length];
-            for (Take take : state.net().indexed.timedTakes(transition)) {
+            for (Take take : state.net().transitions[transition].timedTakes) {
                 if (take.place() == place) {
                     delay += take.hasDeadline() && random.nextBoolean() ? take.latest() : take.earliest();
                 }

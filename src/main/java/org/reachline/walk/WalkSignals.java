@@ -189,7 +189,7 @@ final class WalkSignals implements WalkListener {
         WalkNet net = before.net();
         for (int index = 0; index < count; index++) {
             table.lastFirings[transitions[index]] = moveNumber;
-            int[] changes = net.changes[transitions[index]];
+            int[] changes = net.transitions[transitions[index]].changes;
             for (int pair = 0; pair < changes.length; pair += 2) {
                 forget(changes[pair]);
             }
@@ -208,7 +208,7 @@ final class WalkSignals implements WalkListener {
             configuration = state.configuration();
             marking = state.marking();
             Table own = tables[configuration];
-            table = own != null ? own : new Table(state.net().declaredMarking.length, state.net().takes.length);
+            table = own != null ? own : new Table(state.net().declaredMarking.length, state.net().transitions.length);
             tables[configuration] = table;
             table.all.forEach(condition -> condition.known = false);
         }

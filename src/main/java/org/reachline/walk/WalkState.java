@@ -160,7 +160,7 @@ public final class WalkState {
         long fullest = 0;
         long added = 0;
         for (int index = 0; index < count; index++) {
-            int[] changes = net.changes[transitions[index]];
+            int[] changes = net.transitions[transitions[index]].changes;
             for (int pair = 0; pair < changes.length; pair += 2) {
                 if (changes[pair + 1] > 0) {
                     fullest = Math.max(fullest, marking[changes[pair]]);
@@ -175,7 +175,7 @@ public final class WalkState {
         path.addStep(wait, transitions, count);
         now += wait;
         for (int index = 0; index < count; index++) {
-            int[] changes = net.changes[transitions[index]];
+            int[] changes = net.transitions[transitions[index]].changes;
             for (int pair = 0; pair < changes.length; pair += 2) {
                 marking[changes[pair]] += changes[pair + 1];
                 resetTimes[changes[pair]] = now;

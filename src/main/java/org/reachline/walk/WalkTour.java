@@ -91,7 +91,7 @@ public final class WalkTour {
         }
         // Each doubling is half as likely, so all lengths get equal work: short walks try many habits, and long ones
         // fill buffers.
-        long length = (long) Math.max(FIRST_LENGTH, nets.get(least).takes.length)
+        long length = (long) Math.max(FIRST_LENGTH, nets.get(least).transitions.length)
                 << Integer.numberOfTrailingZeros(random.nextInt() | 1 << MOST_DOUBLINGS);
         length = habits.steady() ? length * STEADY_FACTOR : Math.min(length, effort[least]);
         long cost = walkOn(WalkStart.after(start), Math.clamp(length, FIRST_LENGTH, LONGEST_WALK), habits);

@@ -1,5 +1,7 @@
 package org.reachline.decide;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -99,6 +101,17 @@ public record Decisions(
         for (int index = 0; index < configurations.size(); index++) {
             postProofs(board, index, configurations.get(index));
         }
+    }
+
+    /** Posts only the finding with the shortest run, which spares a first report the replays of all others. Returns false if there is none. */
+    public boolean postShortestFindingTo(Board board) {
+        List<Question> all = board.questions().all();
+        Optional<Integer> shortest = rulings.keySet().stream()
+                .filter(index -> rulings.get(index) instanceof Ruling.Failed
+                        && board.questions().isFindingIfFailed(all.get(index)))
+                .min(Comparator.comparingInt(index -> movesOf(rulings.get(index))));
+        shortest.ifPresent(index -> post(board, all.get(index), requireNonNull(rulings.get(index))));
+        return shortest.isPresent();
     }
 
     /** Posts only what real runs have shown. */

@@ -95,9 +95,10 @@ final class GuidedWalks {
         return configuration != Subject.EVERYWHERE && share.get(configuration);
     }
 
-    /** Makes walks until they have cost about so many moves. */
+    /** Makes walks until they have cost about so many moves, or until they have found their first failure, which must be told at once. */
     void run(long moves) {
-        for (long left = moves; left > 0; ) {
+        boolean knewFailures = findings.knowsAnyFailure();
+        for (long left = moves; left > 0 && findings.knowsAnyFailure() == knewFailures; ) {
             left -= walkOnce();
         }
     }

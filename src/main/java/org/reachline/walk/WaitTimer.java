@@ -1,11 +1,9 @@
 package org.reachline.walk;
 
-import java.util.BitSet;
 import static org.reachline.semantics.step.WaitRange.FOREVER;
 
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.BitSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.decide.Board;
@@ -94,7 +92,9 @@ final class WaitTimer {
         if (open && local) {
             if (!knownSwitches.get(switchIndex)) {
                 knownSwitches.set(switchIndex);
-                carryingSwitches.set(switchIndex, WaitCarrying.carries(model, model.switches().get(switchIndex), claim));
+                carryingSwitches.set(
+                        switchIndex,
+                        WaitCarrying.carries(model, model.switches().get(switchIndex), claim));
             }
             open = carryingSwitches.get(switchIndex);
         }

@@ -37,8 +37,10 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
     private static final long MOVES_OF_A_SERIES = 250_000;
     private static final int MOST_SERIES = 16;
 
-    /** A round that finds a new failure is not counted, up to the work of so many slices. */
+    /** A round that finds a new failure is not counted, up to the work of so many slices, and up to so many moves. */
     private static final int SPARE_SLICES = 3;
+
+    private static final long MOST_SPARE_MOVES = 3_000_000;
 
     /** All verdicts wait for a slice that only turns bounds into values. So that has less work. */
     private static final long MOST_MOVES_FOR_BOUNDS = 2_000_000;
@@ -49,7 +51,7 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
     private static final long OWN_BYTES_OF_A_TRANSITION = 50;
 
     /** Rounds double from the first length on, so that an easy failure is posted at once. */
-    private static final long FIRST_ROUND = 4_096;
+    private static final long FIRST_ROUND = 2_048;
 
     private static final long LONGEST_ROUND = 65_536;
 
@@ -89,7 +91,7 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
             List<GuidedWalks> series, long moves, Board board, Resources resources, MemoryAccount paths) {
         WalkFindings findings = series.getFirst().findings();
         long left = moves / series.size();
-        long spare = SPARE_SLICES * left;
+        long spare = Math.min(SPARE_SLICES * moves, MOST_SPARE_MOVES) / series.size();
         for (long length = FIRST_ROUND; left > 0 && hasWork(board); length = Math.min(2 * length, LONGEST_ROUND)) {
             long round = Math.min(length, left);
             int failures = findings.failureCount();

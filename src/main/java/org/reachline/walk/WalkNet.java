@@ -1,22 +1,14 @@
 package org.reachline.walk;
 
-import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
-import org.reachline.model.TokenCondition;
-import org.reachline.model.Transition;
-import org.reachline.model.Transition.Put;
 import org.reachline.model.Transition.Take;
-import org.reachline.model.Transition.Test;
 import org.reachline.semantics.step.IndexedNet;
 
 /** One configuration with the tables that let a walk look only at what a step has touched. Nobody changes its arrays. */
@@ -62,7 +54,8 @@ final class WalkNet {
                 .toArray(Formula[]::new);
         indexed = new IndexedNet(model.configurations().get(configuration), model.rules());
         declaredMarking = State.declared(model, configuration).marking();
-        transitions = indexed.configuration().transitions().stream().map(shared::of).toArray(WalkTransition[]::new);
+        transitions =
+                indexed.configuration().transitions().stream().map(shared::of).toArray(WalkTransition[]::new);
         boolean[] emptiesByItself = new boolean[indexed.placeCount()];
         for (int index = 0; index < habits.length; index++) {
             for (Take take : transitions[index].takes) {
@@ -74,7 +67,10 @@ final class WalkNet {
             operators[index] = indexed.anytime(index)
                     && Arrays.stream(transitions[index].takes).noneMatch(take -> emptiesByItself[take.place()]);
         }
-        takers = byPlace(transition -> Arrays.stream(transition.takes).mapToInt(Take::place).toArray(), shared);
+        takers = byPlace(
+                transition ->
+                        Arrays.stream(transition.takes).mapToInt(Take::place).toArray(),
+                shared);
         testers = byPlace(transition -> transition.tested, shared);
         beatsTimeout = new boolean[habits.length];
         for (int index = 0; index < habits.length; index++) {

@@ -33,7 +33,8 @@ public final class WalkNets {
                     .mapToInt(transition -> habitsByName.computeIfAbsent(transition.name(), _ -> habitsByName.size()))
                     .toArray();
             habits.add(own);
-            nets.add(Suppliers.memoize(() -> new WalkNet(model, index, own, Ints.toArray(switches.get(index)), shared)));
+            nets.add(
+                    Suppliers.memoize(() -> new WalkNet(model, index, own, Ints.toArray(switches.get(index)), shared)));
         }
         mostPlaces = model.configurations().stream()
                 .mapToInt(configuration -> configuration.places().size())

@@ -185,7 +185,16 @@ final class JobDeciders {
     }
 
     void post(Decisions decisions) {
-        decisions.postTo(board.get());
+        if (!board.get().hasFinding() && decisions.postShortestFindingTo(board.get())) {
+            show();
+        }
+        if (!options.failFast() || !board.get().hasFinding() || decisions.contradicted()) {
+            decisions.postTo(board.get());
+            show();
+        }
+    }
+
+    private void show() {
         VerdictsSoFar known = new QuestionNames(board.get().questions()).summaryOf(board.get());
         if (!known.equals(shown)) {
             shown = known;

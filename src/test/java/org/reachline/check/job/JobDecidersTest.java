@@ -8,6 +8,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
@@ -15,11 +17,14 @@ import org.reachline.check.TaskRunner;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decisions;
 import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Resources;
 import org.reachline.decide.Ruling;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.testing.Models;
+import org.reachline.walk.WalkDecider;
 
 class JobDecidersTest {
     private static final ParsedModel PUSHER = ModelReader.parse(Models.sources(Models.PUSHER));
@@ -75,6 +80,32 @@ class JobDecidersTest {
         deciders.start();
 
         assertThat(asked.getFirst().answer()).isCancelled();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, 2"})
+    void theShortestFindingIsShownFirstAndUnderFailFastAlone(boolean failFast, int posted) {
+        ParsedModel model = ModelReader.parse(Models.sources("""
+                module M {
+                  place a = 1, b, c
+                  transition one : a -> b
+                  transition two : b -> c
+                  transition back : c[1, 1] -> a
+                  invariant far : not c
+                  invariant near : not b
+                }
+                configuration C { instance m : M }
+                """));
+        Board found = new Board(new ModelQuestions(model));
+        WalkDecider.BRIEF.decide(found, Resources.of(1, 1 << 28));
+        Board own = new Board(found.questions());
+        List<VerdictsSoFar> shown = new ArrayList<>();
+        CheckOptions options = new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, failFast, 5_000);
+
+        new JobDeciders(model, options, new Runner(), () -> own, steps::add, shown::add).post(Decisions.of(found));
+
+        assertThat(shown.getFirst().findings()).singleElement().asString().contains("near");
+        assertThat(shown.getLast().findings()).hasSize(posted);
     }
 
     private void endLastRun(Board found) {

@@ -61,6 +61,14 @@ On nine node processes with a load of 60 on 32 cores, three slow revisions took 
 
 A fourth revision had the right counts although two busy nodes were killed while it was judged.
 
+**The question for separate machines:** were those times the load's, or the design's? On nine one-core workers beside three members, the three took **35, 49 and 60 s**, one after another, in one run. The first met cold code: its helpers had 10 s of processor time in 17, and the compilers the rest.
+
+| Revision | Until it judges | From then on | Answered by | Aim |
+|---|---|---|---|---|
+| 40 modes, 4 properties fail | 16 s | 19 s | The first composition | 17 s |
+| Eight modes, six properties | 19 s | 30 s | A further one | 42 s |
+| 40 modes with wide windows, 3 fail | 34 s | 26 s | A further one | 60 s |
+
 ## What is left
 
 - On one machine, the proofs and walks took all idle threads in the one run that I made, so no further composition started.

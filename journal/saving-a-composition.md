@@ -57,8 +57,33 @@ The interval grows with that cost, so a calm count spends the same share on fewe
 
 I also tried tidying the forest before each save, and compressing one part before copying the next, to make room in 1 GB. The set alone still did not fit in the second life, so I took both out. A copy without weights and tables would take a sixth of the room.
 
+## A lean save
+
+A third model read `TimeSaturation.resume` and the saving as a second reader, and found no wrong count. The random kills of `SavedCountTest` agree with the interpreter. It found four reasons why lives were wasted.
+
+1. **The copy.** It used the format of the stored markings, which has weights and a table of equal nodes, and it wrote the set and each done part alone. `DiagramPacker` writes them in one walk, with shared nodes once. Lemmas use it too. Nothing is left to another thread, which had read the levels' states while they grew.
+2. **A resumed count never met its first knockout.** The long line changes its order at 288M, just after its first save. A kill in between left it in the worse order for good. A save now says whether the knockout is still to come.
+3. **The schedule.** With a loss each minute and saves of half a second, Young's formula gives an interval of 7 s. After a loss it is now 8 times the cost, and at least 5 s. A save waits for the one before to be stored.
+4. **Edges were not saved.** Each configuration's counts now are. On the long line that makes pieces of 14 s from 32.
+
+| The long line in 1 GB, in lives of 46 processor seconds | Before | Now |
+|---|---|---|
+| Memory that a copy reckons with | 48 B an edge, in half of what is free | 6 B an edge and 24 B a node, in all of it |
+| Saves that were stored | 2 of 7 in a calm run | All 14 |
+| A copy, with its compression | Up to 8 s without, in 4 GB | 0.4 to 1.1 s |
+| The largest save | 47 MB | 26 MB |
+| All lives, against 136 s when calm | 2.6 times in 4 GB, without the edges | **157 s: 1.15 times** |
+
+Those are single runs in one process on a loaded machine, with exact counts. I did not measure the four alone.
+
+## Saves that were lost
+
+On node processes the third life began from nothing, though only one node had been killed. I infer that a new node and the dead one were both homes of some piece, so that a plain read missed it. After a failure the store is now *searched*, and the last few saves are kept, since each lies on other nodes.
+
+**The question for separate machines:** twelve node processes on two cores gave the composition half a core, so they could not time it. Does it end within 1.5 times its calm time when its own machine and two others are replaced each minute?
+
+On twelve one-core machines, with three saves in pieces of 8 MB, three lives went on from a save, and the fifth began from nothing. It had not ended after 330 s. The files showed why: only seven nodes held any of the store, so the loss of three takes both copies of one value in seven, and a save was four values. One in ten such faults then takes all three saves. With pieces of 24 MB and four saves, that is one in 200 by the same reckoning.
+
 ## What it does not save
 
 A plain net has no milestones, and saves only a complete count. The three compositions above were of philosophers, whose time goes into their relations, orders and paths, so they gain next to nothing. They now take 5 s.
-
-**The question for separate machines:** twelve node processes on two cores gave the composition half a core, so they could not time it. Does it end within 1.5 times its calm time when its own machine and two others are replaced each minute?

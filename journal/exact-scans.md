@@ -62,7 +62,8 @@ On four lines of plain zones the overlapping pieces were 6 to 34% slower, so tho
 The last line is the one loss. A transfer line of three stations, with seven timers that do not wait for the scan, had 59,000 products after 8 s, and the prototype passes 100 s on it.
 Each clock that begins between two scans has a rest of its own, and the carries between those multiply.
 
-Traces skip nothing, since each has an edge for every scan. Their searches are now the largest part of such a check.
+A trace has an edge for every scan, but its search need not. With strokes of 10 s, the verdicts came in seconds and the traces not in 60 s. The backward search now logs a skip as one entry, and the walk repeats its turn.
+That check then took 18 s, and both traces replay. The forward search for paths still skips nothing, and runs beside it.
 
 ## The choice
 

@@ -49,7 +49,8 @@ public final class ExactScans {
                   transition leave : dwelling[%d, inf] -> moving %s
                   %s  %s }
                 configuration A { instance scan : Scan  instance press : Press(%d)
-                  connect scan.solve -> press.solve  connect press.isOut -> scan.out }
+                  connect scan.solve -> press.solve  connect press.isOut -> scan.out
+                  invariant brisk : not press.dwelling  invariant quiet : not press.barking }
                 """.formatted(
                         oneOf("stroke", "stroke + 1", "stroke + 6", "inf"),
                         random.nextInt(1, 14),

@@ -42,14 +42,19 @@ final class IdleScans {
     int leadingInto(int marking, int news, IntUnaryOperator passable) {
         int found = EMPTY;
         for (int[] turn : turnsOf(marking)) {
-            int able = MovePreimages.EVERYTHING;
-            for (int index = turn.length - 1; index >= 0; index--) {
-                int source = index == 0 ? marking : leaving.end(turn[index - 1]);
-                able = sources(source, passable.applyAsInt(source), turn[index], able);
-            }
-            found = sets.union(found, preimages.beforeIdleScans(able, markings.shapeOf(marking), news));
+            found = sets.union(found, leadingInto(marking, turn, news, passable));
         }
         return found;
+    }
+
+    /** Does the same for just one of the {@link #turnsOf} the marking. */
+    int leadingInto(int marking, int[] turn, int news, IntUnaryOperator passable) {
+        int able = MovePreimages.EVERYTHING;
+        for (int index = turn.length - 1; index >= 0; index--) {
+            int source = index == 0 ? marking : leaving.end(turn[index - 1]);
+            able = sources(source, passable.applyAsInt(source), turn[index], able);
+        }
+        return preimages.beforeIdleScans(able, markings.shapeOf(marking), news);
     }
 
     /**
@@ -88,7 +93,7 @@ final class IdleScans {
     }
 
     /** Returns the idle turns of an own marking, each as the positions of its moves. */
-    private List<int[]> turnsOf(int marking) {
+    List<int[]> turnsOf(int marking) {
         List<Integer> cycle = preimages.scanFrom(markings.shapeOf(marking));
         if (cycle.isEmpty()) {
             return List.of();

@@ -3,6 +3,7 @@ package org.reachline.explore.backward;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
@@ -32,6 +33,11 @@ final class PathPass extends SomePathPass {
     private final Moves moves;
     private boolean reached;
 
+    /** The idle turn that the walk repeats until it is in the news of the log's present entry, or no moves. */
+    private int[] turn = {};
+
+    private int nextStep;
+
     PathPass(Ground ground, State start, StateColumn through, IntUnaryOperator goal, MoveFilter filter) {
         super(ground, through, goal, filter, true);
         this.filter = filter;
@@ -51,10 +57,20 @@ final class PathPass extends SomePathPass {
         return reached ? List.of(start) : List.of();
     }
 
-    /** The log must give each edge of a path. */
+    /** In the log, the target of skipped states is the complement of their turn's index. */
     @Override
     int skipScans(int marking, int states) {
-        return states;
+        List<int[]> turns = idleScans.turnsOf(marking);
+        int all = states;
+        for (int index = 0; index < turns.size(); index++) {
+            int earlier = idleScans.leadingInto(marking, turns.get(index), states, through::get);
+            int skipped = clockSets.intern(clockSets.intersection(earlier, left.get(marking)));
+            if (skipped != EMPTY) {
+                log.add(marking, skipped, ~index, states);
+                all = clockSets.union(all, skipped);
+            }
+        }
+        return all;
     }
 
     @Override
@@ -79,21 +95,44 @@ final class PathPass extends SomePathPass {
         if (goal.applyAsInt(marking) != EMPTY && graph.contains(goal.applyAsInt(marking), state)) {
             return null;
         }
-        do {
-            log.goBack();
-        } while (log.source() != marking || !graph.contains(log.states(), state));
+        while (turn.length == 0 || (nextStep == 0 && graph.contains(log.news(), state))) {
+            do {
+                log.goBack();
+            } while (log.source() != marking || !graph.contains(log.states(), state));
+            if (log.target() >= 0) {
+                turn = new int[0];
+                return successor(
+                        marking,
+                        state,
+                        log.target(),
+                        log.news(),
+                        (step, effect) -> labels.takes(filter, state.configuration(), step, effect));
+            }
+            turn = idleScans.turnsOf(marking).get(~log.target());
+        }
+        LinkLists leaving = markings.leaving();
+        int move = turn[nextStep];
+        nextStep = (nextStep + 1) % turn.length;
+        return successor(
+                marking,
+                state,
+                leaving.end(move),
+                markings.all(leaving.end(move)),
+                (step, effect) -> labels.labelOf(state.configuration(), step, effect) == leaving.label(move));
+    }
+
+    /** Returns a state of a target's set to which a wanted step and effect lead. */
+    private State successor(int marking, State state, int to, int targets, BiPredicate<Integer, Integer> isWanted) {
         int[] target = new int[source.words];
-        markings.spell(log.target(), target);
+        markings.spell(to, target);
         source.size = 0;
         source.add(markings.own.cells(), marking * source.words, graph.only(markings.all(marking), state));
         graph.findMoves(source, moves);
         moves.retainTarget(source, target);
         graph.findImages(source, moves);
         for (int move = 0; move < moves.size; move++) {
-            int common = preimages.common(moves.images[move], log.news());
-            if (common != EMPTY
-                    && labels.takes(
-                            filter, state.configuration(), moves.step(move), MovePreimages.effectOf(moves, move))) {
+            int common = preimages.common(moves.images[move], targets);
+            if (common != EMPTY && isWanted.test(moves.step(move), MovePreimages.effectOf(moves, move))) {
                 source.size = 0;
                 source.add(target, 0, common);
                 return graph.pick(source, 0, common, _ -> true);

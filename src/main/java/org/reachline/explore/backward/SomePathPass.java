@@ -11,7 +11,7 @@ class SomePathPass extends BackwardPass {
     /** The states that a path may pass, and that are not yet news. */
     final SetColumn left = newColumn();
 
-    private final StateColumn through;
+    final StateColumn through;
     private final IntUnaryOperator goal;
 
     SomePathPass(Ground ground, StateColumn through, IntUnaryOperator goal, MoveFilter moves) {

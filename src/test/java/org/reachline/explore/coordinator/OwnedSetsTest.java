@@ -135,6 +135,13 @@ class OwnedSetsTest {
                     ? new Owners(task, 1, 3, 0, Method.ZONES)
                     : new Owners(task, seed % 3 == 2 ? 2 : 1, 1, slices, Method.ZONES)) {
                 PlainVerdicts.assertRight(task, ClaimJudge.judge(task, owners.sets));
+                for (Witness plain : PlainExplorer.explore(task).witnesses()) {
+                    Witness found = new GoalSearch(task, owners.sets).witness(plain.goal());
+
+                    assertThat(PlainExplorer.confirms(task.model(), found))
+                            .as("seed " + seed)
+                            .isTrue();
+                }
             }
         }
     }

@@ -52,6 +52,8 @@ final class AnswerRules {
         JsonNode expected = workload.answers().get(exchange.submission().model());
         if (exchange.jobStatus().equals("complete") && expected != null) {
             compare(exchange, expected);
+        } else if (exchange.jobStatus().equals("decided") && expected != null && expected.has("states")) {
+            breaches.addAll(DecidedRules.check(exchange, expected));
         } else if (VERDICT_FIELDS.stream().anyMatch(exchange.reply()::has)) {
             breaches.add(
                     Breach.of(Promise.NO_PARTIAL_VERDICT, exchange, "A verdict with status " + exchange.jobStatus()));
@@ -71,7 +73,9 @@ final class AnswerRules {
             case "cancelled" -> cancelledJobs.contains(exchange.job());
             case "stopped" ->
                 exchange.submission().has("fail_fast", true) && exchange.reply().has("counterexample");
-            case "failed" -> expected == null && exchange.reply().has("error");
+            case "failed" ->
+                (expected == null || exchange.submission().options().containsKey("time_limit_seconds"))
+                        && exchange.reply().has("error");
             case "invalid" -> expected != null && !expected.has("states");
             default -> false;
         };
@@ -80,6 +84,11 @@ final class AnswerRules {
     private void compare(Exchange exchange, JsonNode expected) {
         JsonNode parts = exchange.reply().path("configurations");
         compareFields(exchange, exchange.reply(), expected);
+        if (exchange.submission().options().containsKey("time_limit_seconds")) {
+            // The limit may have cost verdicts and traces.
+            breaches.addAll(DecidedRules.check(exchange, expected));
+            return;
+        }
         Multiset<String> shown = judgements(exchange.reply());
         Multiset<String> right = judgements(expected);
         if (!shown.equals(right)) {

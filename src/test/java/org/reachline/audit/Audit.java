@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 @CommandLine.Command(name = "audit", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class Audit implements Callable<Integer> {
     private static final WorkloadGenerator.Size SIZE = new WorkloadGenerator.Size(60, 200_000, 25_000_000, 3, 3);
-    private static final int RANDOM_MODELS = 30;
+    private static final WorkloadGenerator.Size SMALL = new WorkloadGenerator.Size(6, 50_000, 2_000_000, 1, 1);
 
     enum Step {
         RUN,
@@ -53,6 +53,19 @@ public final class Audit implements Callable<Integer> {
             description =
                     "For run: further ones before the rush, while nodes help with exports and groups are resized.")
     private int earlyFaults = 75;
+
+    @Option(
+            names = "--upgrade-faults",
+            description = "For run: further ones at first, while long jobs run and the nodes are upgraded.")
+    private int upgradeFaults = 40;
+
+    @Option(
+            names = "--upgrade-from",
+            description = "For run: the installed launcher that nodes start on. Default: a marked copy of this build.")
+    private Path firstLauncher;
+
+    @Option(names = "--small", description = "Fewer and smaller models, for a machine of under eight cores.")
+    private boolean small;
 
     @Option(names = "--only", split = ",", paramLabel = "FAULT", description = "For run: ${COMPLETION-CANDIDATES}.")
     private List<Fault> only = List.of();
@@ -94,6 +107,8 @@ public final class Audit implements Callable<Integer> {
             case PREPARE -> 0;
             case RECORD -> {
                 trial.recordClients(requireNonNull(connectionFile, "--cluster"), clients -> {
+                    clients.startGraphsAndTokens();
+                    clients.startLongJobs();
                     clients.startLongSearches();
                     clients.startRush();
                     awaitStopFile();
@@ -107,7 +122,12 @@ public final class Audit implements Callable<Integer> {
                         .filter(fault -> only.isEmpty() || only.contains(fault))
                         .toList();
                 checkArgument(!kinds.isEmpty(), "None of these faults can be done here");
-                AuditVerdict ofFaults = trial.recordUnderFaults(machines, nodes, kinds, earlyFaults, faults);
+                AuditVerdict ofFaults = trial.recordUnderFaults(
+                        machines,
+                        nodes,
+                        upgradeFaults == 0 ? reachline : firstBuild(),
+                        kinds,
+                        new Trial.FaultCounts(upgradeFaults, earlyFaults, faults));
                 System.out.println(ofFaults.summary());
                 yield judge(trial, ofFaults.breaches());
             }
@@ -116,14 +136,27 @@ public final class Audit implements Callable<Integer> {
 
     private Workload generate(Command reachline, Path models)
             throws IOException, InterruptedException, ExecutionException {
-        var generator = new WorkloadGenerator(reachline, models, SIZE, seed);
-        generator.addLargePlant();
-        secondOpinion("draw", models).run("--first", seed * RANDOM_MODELS, "--count", RANDOM_MODELS);
+        var generator = new WorkloadGenerator(reachline, models, small ? SMALL : SIZE, seed);
+        if (!small) {
+            generator.addLargePlant();
+        }
+        generator.addLongJobs(scripts().resolve("../examples/factory"), small ? 4 : 12);
+        int randomModels = small ? 10 : 30;
+        secondOpinion("draw", models).run("--first", seed * randomModels, "--count", randomModels);
         return generator.generate();
     }
 
+    private Command firstBuild() throws IOException, InterruptedException {
+        Path first = firstLauncher == null ? OtherBuild.of(launcher, folder.resolve("first-build")) : firstLauncher;
+        return Command.of(first.toAbsolutePath());
+    }
+
+    private static Path scripts() {
+        return Path.of(System.getProperty("audit.scripts"));
+    }
+
     private Command secondOpinion(String task, Path models) {
-        Command script = Command.of(Path.of(System.getProperty("audit.scripts"), "second-opinion"), task, models);
+        Command script = Command.of(scripts().resolve("second-opinion"), task, models);
         return reference == null ? script : script.with("--reference", reference);
     }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.audit.Breach.Promise;
 import org.reachline.audit.Exchange.Kind;
 
-/** A short audit with each fault that needs no root, and doctored copies of its record, which must not pass. */
+/** A short audit with each quick fault that needs no root, and doctored copies of its record, which must not pass. */
 class AuditTest {
     private static final long SEED = 1;
     private static final Command REACHLINE = Command.of(
@@ -53,8 +53,11 @@ class AuditTest {
                 .generate();
         trial = new Trial(REACHLINE, workload, folder, SEED);
         Machines machines = new Machines.Shared();
-        List<Fault> kinds = Fault.possibleOn(machines);
-        stalls = trial.recordUnderFaults(machines, 4, kinds, 0, kinds.size()).breaches();
+        List<Fault> kinds = Fault.possibleOn(machines).stream()
+                .filter(fault -> !fault.opensRound())
+                .toList();
+        stalls = trial.recordUnderFaults(machines, 4, REACHLINE, kinds, new Trial.FaultCounts(0, 0, kinds.size()))
+                .breaches();
         record = trial.readRecord();
     }
 

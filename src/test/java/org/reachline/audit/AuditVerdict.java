@@ -24,6 +24,7 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
         var checkpoints = new CheckpointRules(rounds, record);
         Multiset<String> counts = TreeMultiset.create();
         counts.add("restarts that were held to the last checkpoint", checkpoints.judged());
+        counts.addAll(Recoveries.count(rounds, record));
         return new AuditVerdict(
                 Stream.of(stalls, checkpoints.breaches(), RefusalRules.check(rounds, record))
                         .flatMap(List::stream)
@@ -36,6 +37,7 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
         var breaches = new LinkedHashSet<>(checkRules(workload, record));
         Multiset<String> counts = TreeMultiset.create();
         counts.add("requests", record.size());
+        counts.add("verdicts shown early", EarlyVerdictRules.shown(record).size());
         for (Replays.Outcome replay : Replays.run(workload, record, traces)) {
             counts.add("distinct traces");
             if (replay.confirmsOnlyTheSteps()
@@ -62,6 +64,7 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
     static List<Breach> checkRules(Workload workload, List<Exchange> record) {
         return Stream.of(
                         AnswerRules.check(workload, record),
+                        EarlyVerdictRules.check(workload, record),
                         HistoryRules.check(record),
                         GraphRules.check(workload, record),
                         TokenRules.check(record))
@@ -79,15 +82,18 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
         JsonNode result = end.reply();
         counts.add("jobs " + end.jobStatus());
         if (result.at("/work/resumed_states").asLong() > 0) {
-            counts.add("jobs that resumed from a checkpoint, "
-                    + (end.submission().model().equals(Workload.UNTIMED) ? "untimed" : "timed"));
+            counts.add("jobs that resumed from a checkpoint, " + Workload.kindOf(end.submission().model()));
+        }
+        if (end.jobStatus().equals("decided")
+                && result.findValues("reused").stream().anyMatch(instances -> !instances.isEmpty())) {
+            counts.add("jobs decided with stored proofs");
         }
         if (result.at("/work/configurations_reused").asLong() > 0) {
             counts.add("jobs that reused a configuration");
         }
         for (JsonNode property : result.path("properties")) {
             counts.add(property.path("holds").asBoolean() ? "verdicts that hold" : "verdicts that fail");
-            Stream.of("value", "least")
+            Stream.of("value", "least", "at_most", "at_least")
                     .filter(property::hasNonNull)
                     .forEach(time -> counts.add("verdicts with " + time));
         }

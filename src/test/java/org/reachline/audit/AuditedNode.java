@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /** One node's process. Every operation may be repeated. For one thread. */
 final class AuditedNode {
@@ -18,8 +19,9 @@ final class AuditedNode {
     private final boolean member;
     private final Disk disk;
     private final Clock clock;
-    private final Command command;
+    private final UnaryOperator<Command> commandOfBuild;
     private final Path log;
+    private Command command;
     private Process process;
     private int logStart;
     private int logTaken;
@@ -29,12 +31,12 @@ final class AuditedNode {
     /** Whether the process ended in time, once it has been sent TERM. */
     private CompletableFuture<Boolean> handOver;
 
-    AuditedNode(String name, boolean member, Disk disk, Clock clock, Command command, Path log) {
+    AuditedNode(String name, boolean member, Disk disk, Clock clock, UnaryOperator<Command> commandOfBuild, Path log) {
         this.name = name;
         this.member = member;
         this.disk = disk;
         this.clock = clock;
-        this.command = command;
+        this.commandOfBuild = commandOfBuild;
         this.log = log;
     }
 
@@ -52,6 +54,11 @@ final class AuditedNode {
 
     Clock clock() {
         return clock;
+    }
+
+    /** Sets the build that the node runs from its next start on. */
+    void install(Command build) {
+        command = commandOfBuild.apply(build);
     }
 
     boolean isAlive() {

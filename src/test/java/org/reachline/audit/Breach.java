@@ -5,7 +5,7 @@ record Breach(Promise promise, String evidence) {
     enum Promise {
         /** Counts, verdicts, times and warnings equal those of a local check or query without reuse. */
         RIGHT_ANSWER,
-        /** Only {@code complete} carries counts, and the unbounded model never does. */
+        /** Only {@code complete} carries the model's counts, and the unbounded model never does. */
         NO_PARTIAL_VERDICT,
         /** {@code replay} confirms each trace, or only its steps if the model is large. */
         COUNTEREXAMPLE_REPLAYS,
@@ -15,6 +15,8 @@ record Breach(Promise promise, String evidence) {
         NOTHING_LOST,
         /** All final replies for a job are equal, also those to {@code cancel}. */
         RESULT_NEVER_CHANGES,
+        /** A verdict that a running job has shown is in its result, if that has verdicts. */
+        SHOWN_VERDICT_STAYS,
         /** One id for a key, and no second job in the list. */
         ONE_JOB_FOR_A_KEY,
         /** Each job ends within 4 minutes of the last fault and its {@link Workload#extraTimeFor extra time}, and only the unbounded model fails. */
@@ -27,7 +29,7 @@ record Breach(Promise promise, String evidence) {
         REVOKED_FOR_GOOD,
         /** A valid request gets success, 429, 503 or no reply. A command succeeds unless the cluster is unreachable or a disk is full. */
         DOCUMENTED_REPLIES,
-        /** Within 90 s all nodes have joined, members have caught up and slowed nodes are taken back. TERM ends a node. */
+        /** Within 90 s all nodes have joined, members have caught up and slowed nodes are taken back. TERM ends a node, a drain ends, and a lost member is replaced. */
         CLUSTER_RECOVERS,
         /** No node logs an internal error, even one that a fallback covers for. */
         NO_DEFECT

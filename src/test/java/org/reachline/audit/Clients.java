@@ -11,12 +11,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 
 /**
  * The users of a cluster under audit. They submit, repeat, cancel, read, query and export until {@link #finish}. They judge nothing,
  * and need no access to the nodes' machines.
  */
 final class Clients implements AutoCloseable {
+    /** The owners of the searches among the long jobs have names that start so. */
+    static final String SEARCHER = "searcher-";
+
     private static final int ENGINEERS = 3;
     private static final int LARGE_EXPLORATIONS = 2;
     private static final Duration TIME_TO_END = Duration.ofMinutes(4);
@@ -39,6 +43,7 @@ final class Clients implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<Future<?>> running = new ArrayList<>();
     private final List<Exchange> accepted = new CopyOnWriteArrayList<>();
+    private volatile boolean hasLongJobs;
     private volatile boolean finishing;
     private volatile long deadlineNanos;
 
@@ -48,6 +53,20 @@ final class Clients implements AutoCloseable {
         this.exports = exports;
         this.tokens = new TokenUser(recorder);
         this.seeds = new SplittableRandom(seed);
+    }
+
+    /** These last through several faults each, and are few enough to have cores all that time. */
+    void startLongJobs() {
+        hasLongJobs = true;
+        repeatLong(SEARCHER + "zones", (submissions, random) -> watch(submissions.zones(), random));
+        repeatLong(SEARCHER + "tenths", (submissions, random) -> watch(submissions.spreadSearch(), random));
+        repeatLong("composer", (submissions, random) -> watch(submissions.composition(), random));
+        repeatLong("prover", (submissions, random) -> watch(submissions.toDecide(random.nextInt(3) == 0), random));
+    }
+
+    /** Lets those that have been submitted run on. */
+    void stopLongJobs() {
+        hasLongJobs = false;
     }
 
     /** By themselves these leave whole nodes idle, which then help with exports. */
@@ -97,6 +116,7 @@ final class Clients implements AutoCloseable {
                 AuditedSubmission.BULKY_OWNER,
                 Duration.ofSeconds(10),
                 (submissions, random) -> follow(submissions.revision(), random));
+        repeat("decider", THINKING, (submissions, random) -> watch(submissions.toDecide(false), random));
     }
 
     /**
@@ -117,11 +137,19 @@ final class Clients implements AutoCloseable {
         }
     }
 
+    private void repeatLong(String owner, Turn turn) {
+        repeat(owner, THINKING, () -> hasLongJobs, turn);
+    }
+
     private void repeat(String owner, Duration pause, Turn turn) {
+        repeat(owner, pause, () -> true, turn);
+    }
+
+    private void repeat(String owner, Duration pause, BooleanSupplier goesOn, Turn turn) {
         SplittableRandom random = seeds.split();
         var submissions = new Submissions(workload, owner, random);
         running.add(threads.submit(() -> {
-            while (!finishing) {
+            while (!finishing && goesOn.getAsBoolean()) {
                 turn.take(submissions, random);
                 Thread.sleep(random.nextLong(pause.toMillis()));
             }
@@ -139,6 +167,16 @@ final class Clients implements AutoCloseable {
             }
         }
         return job;
+    }
+
+    /** Reads a job often, so that the record has the verdicts that it shows early. */
+    private void watch(AuditedSubmission submission, SplittableRandom random) throws IOException, InterruptedException {
+        Exchange job = submit(submission, random);
+        Exchange reply = job;
+        while (reply.succeeded() && !reply.showsEnd() && !finishing) {
+            Thread.sleep(RETRY_PAUSE);
+            reply = insist(member -> recorder.read(member, job, 0), random);
+        }
     }
 
     private void followAll(List<AuditedSubmission> night, SplittableRandom random)

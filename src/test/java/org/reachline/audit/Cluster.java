@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Node processes that are set up as the manual tells an operator to. For one thread. */
 final class Cluster implements AutoCloseable {
@@ -17,10 +19,15 @@ final class Cluster implements AutoCloseable {
             Command.of("env", "JAVA_TOOL_OPTIONS=-Dorg.slf4j.simpleLogger.log.org.reachline.explore.coordinator=debug");
 
     private final List<AuditedNode> nodes = new ArrayList<>();
+    private final Command reachline;
+    private final Path connectionFile;
     private final Api api;
 
+    /** The nodes run {@code reachline} until they are {@link AuditedNode#install upgraded}. */
     Cluster(Command reachline, Machines machines, int size, Path connectionFile)
             throws IOException, InterruptedException {
+        this.reachline = reachline;
+        this.connectionFile = connectionFile;
         int members = size < 8 ? 3 : 5;
         Command init = reachline.with("cluster", "init", "-o", connectionFile);
         Optional<Path> clockLibrary = Clock.buildLibrary(connectionFile.getParent());
@@ -32,13 +39,14 @@ final class Cluster implements AutoCloseable {
             var clock = new Clock(home.resolve("clock"));
             clock.set(Duration.ZERO);
             Machines.Place place = machines.add(name, root);
-            Command command = reachline
+            UnaryOperator<Command> command = build -> build
                     .under(clockLibrary.map(clock::wrapper).orElse(Command.of()))
                     .under(CHECKPOINTS_LOGGED)
                     .under(place.wrapper())
                     .with("node", "--cluster", connectionFile, "--data", disk.data(), "--name", name, "--machine", name)
                     .with("--host", place.host(), "--port", place.port(), "--threads", 1, "--memory", "600m");
             nodes.add(new AuditedNode(name, index < members, disk, clock, command, home.resolve("log")));
+            nodes.getLast().install(reachline);
             if (index < members) {
                 init = init.with(name + "=" + place.host() + ":" + place.port());
             }
@@ -54,6 +62,11 @@ final class Cluster implements AutoCloseable {
                     member.disk().data());
         }
         api = new Api(connectionFile);
+    }
+
+    /** Returns one of the operator's commands, for this cluster. */
+    Command command(Object... words) {
+        return reachline.with(words).with("--cluster", connectionFile);
     }
 
     List<AuditedNode> nodes() {
@@ -87,9 +100,31 @@ final class Cluster implements AutoCloseable {
     }
 
     boolean awaitNamedSlow(AuditedNode node, Duration limit) throws InterruptedException {
+        return await(limit, status -> !node.isAlive() || nodesShown(status, true).contains(node)) && node.isAlive();
+    }
+
+    /** Waits until the catalog does without a member, and is no smaller than the operator has named it. */
+    boolean awaitReplaced(AuditedNode member, Duration limit) throws InterruptedException {
+        return await(limit, status -> {
+            List<String> names =
+                    status.path("catalog").valueStream().map(JsonNode::asText).toList();
+            return names.size() >= members().size() && !names.contains(member.name());
+        });
+    }
+
+    /** Waits until the status shows all nodes with this release. */
+    boolean awaitRelease(String release, Duration limit) throws InterruptedException {
+        return await(limit, status -> status.path("nodes")
+                        .valueStream()
+                        .filter(node -> node.path("release").asText().equals(release))
+                        .count()
+                == nodes.size());
+    }
+
+    private boolean await(Duration limit, Predicate<JsonNode> isShown) throws InterruptedException {
         long start = System.nanoTime();
-        for (int turn = 0; System.nanoTime() - start < limit.toNanos() && node.isAlive(); turn++) {
-            if (nodesShown(status(turn), true).contains(node)) {
+        for (int turn = 0; System.nanoTime() - start < limit.toNanos(); turn++) {
+            if (isShown.test(status(turn))) {
                 return true;
             }
             Thread.sleep(POLL_PAUSE);

@@ -40,7 +40,13 @@ enum Fault {
     STUTTER,
     /** Has a node hand its work over and exit, while the next faults hit. */
     TERM,
-    TERM_LEADER;
+    TERM_LEADER,
+    /** Kills all nodes, which also lose what their machines had in memory. */
+    POWER_CUT,
+    /** Drains a node. If the command says that it can be stopped, its machine is given away. */
+    DRAIN,
+    /** Kills a member for so long that a worker must take its place. It returns with an empty disk. */
+    LOSE_MEMBER;
 
     /** Returns the faults that can be done on these machines. */
     static List<Fault> possibleOn(Machines machines) throws IOException, InterruptedException {
@@ -53,7 +59,7 @@ enum Fault {
 
     private boolean needsRoot() {
         return switch (this) {
-            case STALE_MAJORITY, PARTITION, PARTITION_LEADER, ONE_WAY_PARTITION, CUT_LINK -> true;
+            case STALE_MAJORITY, PARTITION, PARTITION_LEADER, ONE_WAY_PARTITION, CUT_LINK, POWER_CUT -> true;
             default -> fillsDisk();
         };
     }
@@ -67,7 +73,12 @@ enum Fault {
 
     /** Whether a member may lose writes that it has acknowledged. The catalog survives that on a minority. */
     boolean losesWrites() {
-        return this == FLIP_DISK || this == WIPE_DISK || this == OLD_DISK || this == STALE_MAJORITY;
+        return this == FLIP_DISK || this == WIPE_DISK || this == OLD_DISK || this == STALE_MAJORITY || this == LOSE_MEMBER;
+    }
+
+    /** Whether the cluster must answer it in a given time, which other faults could rightly keep it from. Later ones may overlap. */
+    boolean opensRound() {
+        return this == DRAIN || this == LOSE_MEMBER;
     }
 
     boolean aimsAtLeader() {
@@ -80,7 +91,7 @@ enum Fault {
 
     boolean hasOneVictim() {
         return switch (this) {
-            case KILL_ALL, FLIP_STORES, FULL_MEMBER_DISKS, LATE_WORKERS -> false;
+            case KILL_ALL, FLIP_STORES, FULL_MEMBER_DISKS, LATE_WORKERS, POWER_CUT, LOSE_MEMBER -> false;
             default -> true;
         };
     }

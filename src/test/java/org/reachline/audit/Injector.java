@@ -7,10 +7,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Does each kind of harm to a cluster, on top of whatever harm it has already. For one thread. */
-record Injector(Cluster cluster, Machines machines, FaultLog log) {
+record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breach> breaches) {
+    private static final Duration TIME_TO_DRAIN = Duration.ofSeconds(90);
+    private static final Duration TIME_TO_REPLACE = Duration.ofSeconds(90);
     private static final Duration TIME_TO_WRITE = Duration.ofSeconds(3);
     private static final Duration TIME_TO_RESTART_AND_ELECT = Duration.ofSeconds(12);
     private static final Duration TIME_TO_FIND_SLOW = Duration.ofSeconds(10);
@@ -24,7 +27,7 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
         Collections.shuffle(others, random);
         AuditedNode victim = fault.aimsAtLeader() ? leader : others.getFirst();
         others.remove(victim);
-        log.note(fault + " " + (fault.hasOneVictim() ? victim.name() : "everywhere"));
+        log.note(fault + " " + (fault.hasOneVictim() ? victim.name() : ""));
         switch (fault) {
             case KILL, KILL_LEADER -> victim.kill().backUp();
             case KILL_IN_RESIZE -> killInResize(victim, leader, random);
@@ -33,6 +36,12 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
             case STUTTER -> slowDown(victim, Duration.ofMillis(100), Duration.ofMillis(1900));
             case TERM, TERM_LEADER -> victim.terminate();
             case KILL_ALL -> cluster.nodes().parallelStream().forEach(AuditedNode::kill);
+            case POWER_CUT -> {
+                cluster.nodes().parallelStream().forEach(AuditedNode::kill);
+                network().loseMemory();
+            }
+            case DRAIN -> drain(victim);
+            case LOSE_MEMBER -> loseMember(cluster.members().get(random.nextInt(cluster.members().size())));
             case FLIP_STORES -> {
                 for (AuditedNode node : cluster.nodes()) {
                     node.disk().flipBytes(false, random);
@@ -87,6 +96,30 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
     private static void run(List<AuditedNode> nodes) throws IOException, InterruptedException {
         for (AuditedNode node : nodes) {
             node.run();
+        }
+    }
+
+    /** A drained node gets work again only after a new start, so it is always killed. */
+    private void drain(AuditedNode victim) throws IOException, InterruptedException {
+        Command.Output ending = cluster.command("cluster", "drain")
+                .under(Command.of("timeout", TIME_TO_DRAIN.toSeconds()))
+                .attempt(victim.name());
+        String line = log.note("  exit " + ending.exitCode() + ": " + (ending.out() + ending.error()).strip());
+        if (ending.exitCode() != 0) {
+            breaches.accept(new Breach(Breach.Promise.CLUSTER_RECOVERS, line));
+        }
+        Disk disk = victim.kill();
+        if (ending.out().contains("can be stopped") && !victim.isMember()) {
+            disk.wipe();
+        }
+    }
+
+    private void loseMember(AuditedNode member) throws IOException, InterruptedException {
+        member.kill().wipe();
+        if (cluster.awaitReplaced(member, TIME_TO_REPLACE)) {
+            log.note("  " + member + " was replaced");
+        } else {
+            breaches.accept(new Breach(Breach.Promise.CLUSTER_RECOVERS, log.note("  nobody replaced " + member)));
         }
     }
 

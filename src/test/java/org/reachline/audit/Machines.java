@@ -3,6 +3,7 @@ package org.reachline.audit;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,6 +32,7 @@ sealed interface Machines {
         private static final Command IP = Command.of("ip");
         private static final String SUBNET = "192.0.2.";
         private static final String DISK_SIZE = "2g";
+        private static final Path MEMORY = Path.of("/run/machines");
 
         private final Map<String, String> hosts = new HashMap<>();
 
@@ -56,7 +58,16 @@ sealed interface Machines {
             IP.run("-n", name, "address", "add", host + "/24", "dev", "eth0");
             IP.run("-n", name, "link", "set", "eth0", "up");
             IP.run("-n", name, "link", "set", "lo", "up");
-            return new Place(host, 7400, IP.with("netns", "exec", name));
+            Path memory = Files.createDirectories(MEMORY.resolve(name));
+            return new Place(host, 7400, IP.with("netns", "exec", name, "env", "RUNTIME_DIRECTORY=" + memory));
+        }
+
+        /** Deletes the notes by which nodes tell that their machines have kept running. */
+        void loseMemory() throws IOException {
+            for (String name : hosts.keySet()) {
+                Disk.delete(MEMORY.resolve(name));
+                Files.createDirectory(MEMORY.resolve(name));
+            }
         }
 
         /** Loses packets silently in one direction, by sending them to a hardware address that nobody has. */

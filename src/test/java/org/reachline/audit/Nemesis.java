@@ -39,7 +39,7 @@ final class Nemesis {
         this.cluster = cluster;
         this.machines = machines;
         this.log = log;
-        this.injector = new Injector(cluster, machines, log);
+        this.injector = new Injector(cluster, machines, log, breaches::add);
         this.schedule = new Random(seed);
     }
 
@@ -62,6 +62,34 @@ final class Nemesis {
 
     void inject(List<Fault> kinds, int faults) throws IOException, InterruptedException {
         deck.clear();
+        injectMore(kinds, faults);
+    }
+
+    /** Restarts one node after another on a new build, as the manual says. The faults come between those, while both builds run. */
+    void upgrade(Command build, List<Fault> kinds, int faults) throws IOException, InterruptedException {
+        deck.clear();
+        var waiting = new ArrayList<>(cluster.nodes());
+        Collections.shuffle(waiting, schedule);
+        int faultsLeft = faults;
+        while (!waiting.isEmpty()) {
+            int share = faultsLeft / waiting.size();
+            injectMore(kinds, share);
+            faultsLeft -= share;
+            AuditedNode node = waiting.removeLast();
+            long start = System.nanoTime();
+            log.note("UPGRADE " + node);
+            node.install(build);
+            node.terminate();
+            boolean _ = recover();
+            endRound(List.of(Fault.TERM), start);
+        }
+        String release = build.run("--version").strip().replaceFirst(".* ", "");
+        if (!cluster.awaitRelease(release, TIME_TO_RECOVER)) {
+            breaches.add(new Breach(Breach.Promise.CLUSTER_RECOVERS, log.note("  not all nodes run " + release)));
+        }
+    }
+
+    private void injectMore(List<Fault> kinds, int faults) throws IOException, InterruptedException {
         int injected = 0;
         while (injected < faults) {
             Thread.sleep(schedule.nextInt(LONGEST_CALM_MILLIS));
@@ -94,7 +122,9 @@ final class Nemesis {
     private List<Fault> round(List<Fault> kinds, int most) throws IOException, InterruptedException {
         int lossesLeft = cluster.members().size() / 2;
         var done = new ArrayList<Fault>();
-        while (done.size() < most && (lossesLeft > 0 || !upcoming(kinds).losesWrites())) {
+        while (done.size() < most
+                && (lossesLeft > 0 || !upcoming(kinds).losesWrites())
+                && (done.isEmpty() || !upcoming(kinds).opensRound())) {
             Fault fault = upcoming(kinds);
             deck.removeFirst();
             lossesLeft -= fault.losesWrites() ? 1 : 0;

@@ -60,6 +60,9 @@ final class Recorder {
             new SplittableRandom(submission.label().hashCode()).nextBytes(noise);
             sources.withObject("files").put("unused", noise);
         }
+        if (SerialNumber.isIn(submission.model())) {
+            sources.withObject("/questions/constants").put(SerialNumber.CONSTANT, SerialNumber.of(submission));
+        }
         return sources;
     }
 

@@ -71,6 +71,32 @@ final class Submissions {
                         : Map.of("reuse", false, "checkpoint_seconds", 1 + random.nextInt(3)));
     }
 
+    /** Returns a search in milliseconds. The factory's has properties, and shows verdicts while it counts. */
+    AuditedSubmission zones() {
+        String model = pick(workload.models(random.nextBoolean() ? Workload.ZONES : Workload.FACTORY));
+        return of(model, random.nextInt(3) == 0 ? Map.of("reuse", false, "checkpoint_seconds", 1) : spread());
+    }
+
+    AuditedSubmission spreadSearch() {
+        return of(random.nextBoolean() ? Workload.TIMED : Workload.UNTIMED, spread());
+    }
+
+    AuditedSubmission composition() {
+        return of(pick(workload.models(Workload.COMPOSED)), Map.of("method", "compose"));
+    }
+
+    /** Returns a job that walks and proofs decide: for its own sake, or since its time is too short for a count. */
+    AuditedSubmission toDecide(boolean factory) {
+        String model = factory ? pick(workload.models(Workload.FACTORY)) : pickRevision();
+        return of(
+                model,
+                switch (random.nextInt(6)) {
+                    case 0 -> Map.of("reuse", false, "time_limit_seconds", random.nextInt(3, 20));
+                    case 1, 2 -> Map.of("verdicts_only", true, "reuse", false);
+                    default -> Map.of("verdicts_only", true);
+                });
+    }
+
     AuditedSubmission smallSearches() {
         return of(pickRevision(), Map.of("reuse", false));
     }

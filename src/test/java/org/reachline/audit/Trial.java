@@ -14,20 +14,25 @@ import java.util.concurrent.ExecutionException;
 
 /** One audit, whose record, logs and traces lie in one folder. */
 record Trial(Command reachline, Workload workload, Path folder, long seed) {
-    /** What happens to the cluster while the clients work. The long searches and the rush are left for it to start. */
+    /** What happens to the cluster while the clients work. It starts them. */
     interface Weather {
         void pass(Clients clients) throws IOException, InterruptedException;
     }
 
     /**
-     * Records clients on a cluster of this machine's processes, and returns what the nemesis holds against it. The
-     * {@code earlyFaults} come before the rush: a third while only graphs are used, and the others beside the long
-     * searches, where a third of them wait for a resize.
+     * How many faults come in each phase of a run. A phase without faults is left out.
+     *
+     * @param inUpgrade first, while only a few long jobs run, and one node after another is upgraded
+     * @param early then a third while only graphs are used, and the others beside the long searches, where a third of them wait for a resize
+     * @param inRush last, while every core is busy
      */
-    AuditVerdict recordUnderFaults(Machines machines, int nodes, List<Fault> kinds, int earlyFaults, int faults)
+    record FaultCounts(int inUpgrade, int early, int inRush) {}
+
+    /** Records clients on a cluster of this machine's processes, which start on the given build, and returns what the nemesis holds against it. */
+    AuditVerdict recordUnderFaults(Machines machines, int nodes, Command firstBuild, List<Fault> kinds, FaultCounts faults)
             throws IOException, InterruptedException, ExecutionException {
         Path connectionFile = Files.createDirectories(folder).resolve("cluster.json");
-        try (var cluster = new Cluster(reachline, machines, nodes, connectionFile)) {
+        try (var cluster = new Cluster(firstBuild, machines, nodes, connectionFile)) {
             var nemesis = new Nemesis(cluster, machines, new FaultLog(folder.resolve("faults.log")), seed);
             nemesis.startCluster();
             var earlyKinds = new ArrayList<>(kinds);
@@ -35,11 +40,21 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
                 earlyKinds.addAll(Collections.nCopies(kinds.size() / 2, Fault.KILL_IN_RESIZE));
             }
             recordClients(connectionFile, clients -> {
-                nemesis.inject(kinds, earlyFaults / 3);
-                clients.startLongSearches();
-                nemesis.inject(earlyKinds, earlyFaults - earlyFaults / 3);
-                clients.startRush();
-                nemesis.inject(kinds, faults);
+                if (faults.inUpgrade() > 0) {
+                    clients.startLongJobs();
+                    nemesis.upgrade(reachline, kinds, faults.inUpgrade());
+                    clients.stopLongJobs();
+                }
+                if (faults.early() + faults.inRush() > 0) {
+                    clients.startGraphsAndTokens();
+                    nemesis.inject(kinds, faults.early() / 3);
+                    clients.startLongSearches();
+                    nemesis.inject(earlyKinds, faults.early() - faults.early() / 3);
+                }
+                if (faults.inRush() > 0) {
+                    clients.startRush();
+                    nemesis.inject(kinds, faults.inRush());
+                }
             });
             return AuditVerdict.ofFaults(nemesis.breaches(), nemesis.finish(), readRecord());
         }
@@ -54,7 +69,6 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
                         workload,
                         folder.resolve("exports"),
                         seed)) {
-            clients.startGraphsAndTokens();
             weather.pass(clients);
             clients.finish();
         }

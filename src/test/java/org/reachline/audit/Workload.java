@@ -20,6 +20,9 @@ record Workload(Path folder, Map<String, JsonNode> answers, Map<String, KnownGra
     static final String UNBOUNDED = "unbounded/main.pnml";
     static final String TIMED = "timed/main.tnces";
     static final String UNTIMED = "untimed/main.tnces";
+    static final String ZONES = "long/zones";
+    static final String COMPOSED = "long/composed";
+    static final String FACTORY = "long/factory";
     static final String ANSWERS = "answers.jsonl";
     static final String GRAPHS = "graphs.jsonl";
     static final int LOCAL_THREADS = 4;
@@ -43,7 +46,15 @@ record Workload(Path folder, Map<String, JsonNode> answers, Map<String, KnownGra
         return new Workload(folder, answers, graphs);
     }
 
-    /** The models under one of the {@link #NIGHTS}, or under {@code large}. */
+    /** Returns what a search of a model holds its states in, unless a method is forced. */
+    static String kindOf(String model) {
+        if (model.startsWith(ZONES) || model.startsWith(FACTORY)) {
+            return "zones";
+        }
+        return model.equals(UNTIMED) ? "untimed" : "timed";
+    }
+
+    /** The models under a folder, such as one of the {@link #NIGHTS}. */
     List<String> models(String part) {
         return answers.keySet().stream()
                 .filter(model -> model.startsWith(part + "/"))

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,14 +40,28 @@ record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
         night("large/plant", 1).run("--plant", "modes", "--largest", "1e5");
     }
 
-    /** Also takes in the models that have been added under {@code random} and {@code large/plant}. */
+    /** Adds models that take one core tens of seconds as zones or by composition, and revisions of the factory for the proofs. */
+    void addLongJobs(Path factoryExample, int revisions) throws IOException, InterruptedException {
+        // Other seeds would differ in cost by a factor of ten.
+        Command line = reachline.with("generate", "model", "--family");
+        line.run("transfer", "--states", "1e7", "--unit", "ms", "-o", folder.resolve(Workload.ZONES + "/transfer"));
+        line.run("agv", "--states", "5e8", "--seed", 34, "-o", folder.resolve(Workload.COMPOSED + "/agv"));
+        FactoryRevisions.write(factoryExample, folder.resolve(Workload.FACTORY), revisions, new Random(seed));
+        for (String model : Iterables.concat(revisions(Workload.COMPOSED), revisions(Workload.FACTORY))) {
+            SerialNumber.addTo(folder.resolve(model));
+        }
+    }
+
+    /** Also takes in the models that have been added under {@code random}, {@code large/plant} and {@code long}. */
     Workload generate() throws IOException, InterruptedException, ExecutionException {
         night("lines", CANDIDATES * size.revisions()).run("--largest", size.nightStates());
         night("modes", CANDIDATES * size.revisions()).run("--plant", "modes", "--largest", "4e3");
         var models = new ArrayList<>(writeLargeModels());
         var studied = new ArrayList<>(revisions("large/plant"));
         models.addAll(studied);
-        models.addAll(revisions("random"));
+        for (String part : List.of("random", Workload.ZONES, Workload.COMPOSED, Workload.FACTORY)) {
+            models.addAll(revisions(part));
+        }
         SideBySide.<List<String>>call(List.of(() -> chooseRevisions("lines"), () -> chooseRevisions("modes")))
                 .forEach(models::addAll);
         models.addAll(chooseLargeRevisionsWithFindings());

@@ -28,6 +28,7 @@ import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.ReservedPorts;
 
@@ -76,6 +77,12 @@ class OtherReleaseTest {
                     .extracting(Peer::name)
                     .containsExactly("a");
         }
+    }
+
+    @Test
+    @KnownIssue(because = "it hangs up just as a node of another release does", failsWith = "another release")
+    void anotherProgramThatHangsUpWithoutAWordDoesNotHoldUpARecovery() throws Exception {
+        anotherProgramAtALostMembersAddressDoesNotHoldUpARecovery("");
     }
 
     /** Its command took the members for dead. Whichever side starts first, the two catalogs become one. */

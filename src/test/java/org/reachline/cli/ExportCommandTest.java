@@ -194,6 +194,7 @@ class ExportCommandTest {
                 configuration Line { instance a : Robot  instance b : Robot }
                 """;
 
+        assertThat(export(text, "graph.aut").expect(3).err()).contains("has 20,004 states, which is more than");
         assertThat(export(text, "graph.aut", "--method", "zones").expect(3).err())
                 .contains("configuration Line: a configuration has 20,004 states, which is more than");
 

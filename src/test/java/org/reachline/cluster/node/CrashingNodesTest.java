@@ -238,6 +238,20 @@ class CrashingNodesTest {
     }
 
     @Test
+    @KnownIssue(because = "losses that come so late look like chance", failsWith = "given up after forty losses")
+    void aTaskThatTakesTwentyMinutesToEndEachNodeIsGivenUp() {
+        Simulation cluster = Simulation.settled(3);
+        SimulatedClient client =
+                cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 1_000_000)));
+        while (cluster.attempts.size() <= 40 && !client.done()) {
+            cluster.time.pass(1_200_000);
+            endCoordinators(cluster, 1, SimulatedNode::restart);
+        }
+
+        assertThat(client.done()).as("given up after forty losses").isTrue();
+    }
+
+    @Test
     void aTaskThatEndsItsNodesWithoutASignEndsAnOnlyMemberOnceAndIsGivenUp() {
         Simulation cluster = Simulation.settled(1);
         cluster.addNode(1);

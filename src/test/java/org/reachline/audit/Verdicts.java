@@ -1,0 +1,78 @@
+package org.reachline.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The verdicts of a complete or decided result, read as the manual describes its JSON. */
+record Verdicts(JsonNode result) {
+    /** What the progress calls the requirement that no configuration deadlocks. */
+    private static final String NO_DEADLOCK = "no deadlock";
+
+    /** A failure, with the names that the progress gives to it and to its requirement. */
+    record Finding(String name, String requirement) {}
+
+    List<Finding> findings() {
+        Stream<Finding> ofProperties = entries()
+                .filter(entry -> !entry.path("holds").asBoolean())
+                .map(entry -> new Finding(nameOf(entry), entry.path("name").asText()));
+        return Stream.concat(ofProperties, configurations().flatMap(Verdicts::findingsOf))
+                .toList();
+    }
+
+    boolean hasFinding(String name) {
+        return findings().stream().anyMatch(finding -> finding.name().equals(name));
+    }
+
+    boolean breaks(String requirement) {
+        return findings().stream().anyMatch(finding -> finding.requirement().equals(requirement));
+    }
+
+    /** Whether a requirement is undecided anywhere. */
+    boolean leavesOpen(String requirement) {
+        return result.path("undecided")
+                .valueStream()
+                .anyMatch(open -> requirement.equals(
+                        open.path("kind").asText().equals("deadlock")
+                                ? NO_DEADLOCK
+                                : open.path("name").asText()));
+    }
+
+    /** Returns the entries of {@code properties}, and their further failures. */
+    Stream<JsonNode> entries() {
+        return result.path("properties")
+                .valueStream()
+                .flatMap(entry -> Stream.concat(
+                        Stream.of(entry), entry.path("further").valueStream()));
+    }
+
+    Optional<JsonNode> entry(String name) {
+        return entries().filter(entry -> nameOf(entry).equals(name)).findFirst();
+    }
+
+    Stream<JsonNode> configurations() {
+        return result.path("configurations").valueStream();
+    }
+
+    /** Returns a name such as {@code oven.cycle in Auto}. */
+    static String nameOf(JsonNode entry) {
+        return entry.path("name").asText()
+                + (entry.hasNonNull("subject") ? " " + entry.path("subject").asText() : "")
+                + (entry.hasNonNull("configuration")
+                        ? " in " + entry.path("configuration").asText()
+                        : "");
+    }
+
+    private static Stream<Finding> findingsOf(JsonNode configuration) {
+        String name = configuration.path("name").asText();
+        boolean jams = configuration.path("deadlock").asBoolean()
+                && !configuration.path("deadlock_allowed").asBoolean();
+        return Stream.concat(
+                jams ? Stream.of(new Finding("deadlock in " + name, NO_DEADLOCK)) : Stream.empty(),
+                configuration
+                        .path("violated")
+                        .valueStream()
+                        .map(invariant -> new Finding(name + "." + invariant.asText(), invariant.asText())));
+    }
+}

@@ -74,7 +74,7 @@ final class AnswerRules {
             case "stopped" ->
                 exchange.submission().has("fail_fast", true) && exchange.reply().has("counterexample");
             case "failed" ->
-                (expected == null || exchange.submission().options().containsKey("time_limit_seconds"))
+                (expected == null || exchange.submission().hasTimeLimit())
                         && exchange.reply().has("error");
             case "invalid" -> expected != null && !expected.has("states");
             default -> false;
@@ -84,7 +84,7 @@ final class AnswerRules {
     private void compare(Exchange exchange, JsonNode expected) {
         JsonNode parts = exchange.reply().path("configurations");
         compareFields(exchange, exchange.reply(), expected);
-        if (exchange.submission().options().containsKey("time_limit_seconds")) {
+        if (exchange.submission().hasTimeLimit()) {
             // The limit may have cost verdicts and traces.
             breaches.addAll(DecidedRules.check(exchange, expected));
             return;

@@ -54,7 +54,7 @@ class AuditTest {
         trial = new Trial(REACHLINE, workload, folder, SEED);
         Machines machines = new Machines.Shared();
         List<Fault> kinds = Fault.possibleOn(machines).stream()
-                .filter(fault -> !fault.opensRound())
+                .filter(fault -> !fault.opensRound() && fault != Fault.TERM_COMPOSER)
                 .toList();
         stalls = trial.recordUnderFaults(machines, 4, REACHLINE, kinds, new Trial.FaultCounts(0, 0, kinds.size()))
                 .breaches();

@@ -26,7 +26,11 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
         counts.add("restarts that were held to the last checkpoint", checkpoints.judged());
         counts.addAll(Recoveries.count(rounds, record));
         return new AuditVerdict(
-                Stream.of(stalls, checkpoints.breaches(), RefusalRules.check(rounds, record))
+                Stream.of(
+                                stalls,
+                                checkpoints.breaches(),
+                                RefusalRules.check(rounds, record),
+                                EarlyVerdictRules.checkThatTheyStay(rounds, record))
                         .flatMap(List::stream)
                         .toList(),
                 counts);
@@ -82,7 +86,8 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
         JsonNode result = end.reply();
         counts.add("jobs " + end.jobStatus());
         if (result.at("/work/resumed_states").asLong() > 0) {
-            counts.add("jobs that resumed from a checkpoint, " + Workload.kindOf(end.submission().model()));
+            counts.add("jobs that resumed from a checkpoint, "
+                    + Workload.kindOf(end.submission().model()));
         }
         if (end.jobStatus().equals("decided")
                 && result.findValues("reused").stream().anyMatch(instances -> !instances.isEmpty())) {

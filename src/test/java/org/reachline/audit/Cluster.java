@@ -39,8 +39,8 @@ final class Cluster implements AutoCloseable {
             var clock = new Clock(home.resolve("clock"));
             clock.set(Duration.ZERO);
             Machines.Place place = machines.add(name, root);
-            UnaryOperator<Command> command = build -> build
-                    .under(clockLibrary.map(clock::wrapper).orElse(Command.of()))
+            UnaryOperator<Command> command = build -> build.under(
+                            clockLibrary.map(clock::wrapper).orElse(Command.of()))
                     .under(CHECKPOINTS_LOGGED)
                     .under(place.wrapper())
                     .with("node", "--cluster", connectionFile, "--data", disk.data(), "--name", name, "--machine", name)
@@ -100,7 +100,10 @@ final class Cluster implements AutoCloseable {
     }
 
     boolean awaitNamedSlow(AuditedNode node, Duration limit) throws InterruptedException {
-        return await(limit, status -> !node.isAlive() || nodesShown(status, true).contains(node)) && node.isAlive();
+        return await(
+                        limit,
+                        status -> !node.isAlive() || nodesShown(status, true).contains(node))
+                && node.isAlive();
     }
 
     /** Waits until the catalog does without a member, and is no smaller than the operator has named it. */
@@ -114,11 +117,13 @@ final class Cluster implements AutoCloseable {
 
     /** Waits until the status shows all nodes with this release. */
     boolean awaitRelease(String release, Duration limit) throws InterruptedException {
-        return await(limit, status -> status.path("nodes")
-                        .valueStream()
-                        .filter(node -> node.path("release").asText().equals(release))
-                        .count()
-                == nodes.size());
+        return await(
+                limit,
+                status -> status.path("nodes")
+                                .valueStream()
+                                .filter(node -> node.path("release").asText().equals(release))
+                                .count()
+                        == nodes.size());
     }
 
     private boolean await(Duration limit, Predicate<JsonNode> isShown) throws InterruptedException {

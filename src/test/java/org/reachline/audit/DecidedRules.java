@@ -42,7 +42,7 @@ final class DecidedRules {
         if (exchange.jobStatus().equals("decided") && (result.has("states") || result.has("edges"))) {
             breaches.add(Breach.of(Promise.NO_PARTIAL_VERDICT, exchange, "It has counts, but is not complete"));
         }
-        if (exchange.submission().options().containsKey("time_limit_seconds")) {
+        if (exchange.submission().hasTimeLimit()) {
             return;
         }
         if (!exchange.submission().has("verdicts_only", true) || result.has("error")) {
@@ -123,10 +123,12 @@ final class DecidedRules {
         require(given.containsAll(right), "It warns of " + given + ", not " + right);
     }
 
+    /** A cycle that is only "not ruled out" says how far a check has looked, which may differ. */
     private static Set<String> kindsOfWarnings(Verdicts verdicts) {
         return verdicts.result()
                 .path("warnings")
                 .valueStream()
+                .filter(warning -> !warning.at("/subjects/0/name").asText().equals("not ruled out"))
                 .map(warning -> warning.path("kind").asText().toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());
     }

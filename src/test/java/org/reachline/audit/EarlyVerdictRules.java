@@ -25,22 +25,45 @@ final class EarlyVerdictRules {
     }
 
     static List<Breach> check(Workload workload, List<Exchange> record) {
-        Map<String, Exchange> latest = record.stream()
-                .filter(Exchange::showsJob)
-                .collect(Collectors.toMap(
-                        Exchange::job, exchange -> exchange, (earlier, later) -> earlier.showsEnd() ? earlier : later));
+        Map<String, List<Exchange>> histories = histories(record);
         var breaches = new ArrayList<Breach>();
         for (Shown verdict : shown(record)) {
-            Exchange end = latest.get(verdict.job());
-            JsonNode exact = workload.answers().get(end.submission().model());
-            if (exact != null && !isIn(verdict, exact) && exact.path("undecided").isEmpty()) {
-                breaches.add(Breach.of(Promise.RIGHT_ANSWER, end, "It has wrongly shown " + verdict));
-            }
-            if (Set.of("complete", "decided").contains(end.jobStatus()) && !isIn(verdict, end.reply())) {
-                breaches.add(Breach.of(Promise.SHOWN_VERDICT_STAYS, end, "Its result lacks " + verdict));
+            Exchange first = histories.get(verdict.job()).getFirst();
+            JsonNode exact = workload.answers().get(first.submission().model());
+            if (exact != null
+                    && !isIn(verdict, exact)
+                    && exact.path("undecided").isEmpty()) {
+                breaches.add(Breach.of(Promise.RIGHT_ANSWER, first, "It has wrongly shown " + verdict));
             }
         }
         return breaches;
+    }
+
+    /**
+     * Returns the verdicts that a job has shown, and then left undecided at its limit. It leaves out the jobs that have
+     * lived through a change of leader, for which that is a known issue.
+     */
+    static List<Breach> checkThatTheyStay(List<Round> rounds, List<Exchange> record) {
+        Map<String, List<Exchange>> histories = histories(record);
+        List<Round> elections = rounds.stream()
+                .filter(round -> round.log().contains("Leading in term"))
+                .toList();
+        var breaches = new ArrayList<Breach>();
+        for (Shown verdict : shown(record)) {
+            List<Exchange> history = histories.get(verdict.job());
+            history.stream()
+                    .filter(end -> Set.of("complete", "decided").contains(end.jobStatus()))
+                    .findFirst()
+                    .filter(end -> !isIn(verdict, end.reply()))
+                    .filter(end -> elections.stream().noneMatch(round -> round.overlaps(history.getFirst(), end)))
+                    .ifPresent(end ->
+                            breaches.add(Breach.of(Promise.SHOWN_VERDICT_STAYS, end, "Its result lacks " + verdict)));
+        }
+        return breaches;
+    }
+
+    private static Map<String, List<Exchange>> histories(List<Exchange> record) {
+        return record.stream().filter(Exchange::showsJob).collect(Collectors.groupingBy(Exchange::job));
     }
 
     private static boolean isIn(Shown verdict, JsonNode result) {

@@ -42,7 +42,8 @@ final class FactoryRevisions {
     }
 
     private static String set(String text, String constant, String value) {
-        Matcher definition = Pattern.compile("(constant " + constant + " = )\\S+").matcher(text);
+        Matcher definition =
+                Pattern.compile("(constant " + constant + " = )\\S+").matcher(text);
         checkState(definition.find(), "The example has no constant %s", constant);
         return definition.replaceFirst("$1" + value);
     }

@@ -41,6 +41,8 @@ enum Fault {
     /** Has a node hand its work over and exit, while the next faults hit. */
     TERM,
     TERM_LEADER,
+    /** Sends TERM to the node that has last begun a composition, which must then save its count. */
+    TERM_COMPOSER,
     /** Kills all nodes, which also lose what their machines had in memory. */
     POWER_CUT,
     /** Drains a node. If the command says that it can be stopped, its machine is given away. */
@@ -73,7 +75,11 @@ enum Fault {
 
     /** Whether a member may lose writes that it has acknowledged. The catalog survives that on a minority. */
     boolean losesWrites() {
-        return this == FLIP_DISK || this == WIPE_DISK || this == OLD_DISK || this == STALE_MAJORITY || this == LOSE_MEMBER;
+        return this == FLIP_DISK
+                || this == WIPE_DISK
+                || this == OLD_DISK
+                || this == STALE_MAJORITY
+                || this == LOSE_MEMBER;
     }
 
     /** Whether the cluster must answer it in a given time, which other faults could rightly keep it from. Later ones may overlap. */
@@ -91,7 +97,7 @@ enum Fault {
 
     boolean hasOneVictim() {
         return switch (this) {
-            case KILL_ALL, FLIP_STORES, FULL_MEMBER_DISKS, LATE_WORKERS, POWER_CUT, LOSE_MEMBER -> false;
+            case KILL_ALL, FLIP_STORES, FULL_MEMBER_DISKS, LATE_WORKERS, POWER_CUT, LOSE_MEMBER, TERM_COMPOSER -> false;
             default -> true;
         };
     }

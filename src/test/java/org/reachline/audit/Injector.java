@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Does each kind of harm to a cluster, on top of whatever harm it has already. For one thread. */
 record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breach> breaches) {
+    private static final Pattern COMPOSING = Pattern.compile(" started on (\\S+): .*phase=composing");
     private static final Duration TIME_TO_DRAIN = Duration.ofSeconds(90);
     private static final Duration TIME_TO_REPLACE = Duration.ofSeconds(90);
     private static final Duration TIME_TO_WRITE = Duration.ofSeconds(3);
@@ -35,13 +37,20 @@ record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breac
             case SLOW -> slowDown(victim, Duration.ofMillis(20), Duration.ofMillis(80));
             case STUTTER -> slowDown(victim, Duration.ofMillis(100), Duration.ofMillis(1900));
             case TERM, TERM_LEADER -> victim.terminate();
+            case TERM_COMPOSER -> {
+                AuditedNode composer = lastComposer(leader).orElse(victim);
+                log.note("  " + composer);
+                composer.terminate();
+            }
             case KILL_ALL -> cluster.nodes().parallelStream().forEach(AuditedNode::kill);
             case POWER_CUT -> {
                 cluster.nodes().parallelStream().forEach(AuditedNode::kill);
                 network().loseMemory();
             }
             case DRAIN -> drain(victim);
-            case LOSE_MEMBER -> loseMember(cluster.members().get(random.nextInt(cluster.members().size())));
+            case LOSE_MEMBER ->
+                loseMember(
+                        cluster.members().get(random.nextInt(cluster.members().size())));
             case FLIP_STORES -> {
                 for (AuditedNode node : cluster.nodes()) {
                     node.disk().flipBytes(false, random);
@@ -97,6 +106,14 @@ record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breac
         for (AuditedNode node : nodes) {
             node.run();
         }
+    }
+
+    private Optional<AuditedNode> lastComposer(AuditedNode leader) throws IOException {
+        return COMPOSING
+                .matcher(leader.logSinceStart())
+                .results()
+                .reduce((_, later) -> later)
+                .flatMap(line -> cluster.named(line.group(1)));
     }
 
     /** A drained node gets work again only after a new start, so it is always killed. */

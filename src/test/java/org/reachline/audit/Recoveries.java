@@ -30,7 +30,8 @@ final class Recoveries {
         Multiset<String> counts = TreeMultiset.create();
         EVENTS.forEach((name, line) ->
                 counts.add(name, (int) line.matcher(log).results().count()));
-        Set<String> tasks = MENDED.matcher(log).results().map(line -> line.group(1)).collect(Collectors.toSet());
+        Set<String> tasks =
+                MENDED.matcher(log).results().map(line -> line.group(1)).collect(Collectors.toSet());
         RESUMED.matcher(log).results().forEach(line -> tasks.add(line.group(1)));
         Set<String> resumed = TASK.matcher(log)
                 .results()

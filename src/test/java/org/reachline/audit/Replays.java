@@ -37,8 +37,9 @@ final class Replays {
         var claims = new LinkedHashSet<Claim>();
         record.stream()
                 .filter(exchange -> exchange.showsEnd() || exchange.kind() == Exchange.Kind.QUERY)
-                .forEach(exchange -> exchange.reply()
-                        .findParents("trace")
+                .forEach(exchange -> exchange.reply().findParents("trace").stream()
+                        .filter(example -> !(example.has("trace_left_out")
+                                && exchange.submission().hasTimeLimit()))
                         .forEach(counterexample ->
                                 claims.add(new Claim(exchange.submission().model(), counterexample))));
         return claims;

@@ -78,7 +78,7 @@ final class Submissions {
     }
 
     AuditedSubmission spreadSearch() {
-        return of(random.nextBoolean() ? Workload.TIMED : Workload.UNTIMED, spread());
+        return of(random.nextInt(3) > 0 ? Workload.TIMED : Workload.UNTIMED, spread());
     }
 
     AuditedSubmission composition() {

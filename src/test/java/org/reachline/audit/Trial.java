@@ -29,7 +29,8 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
     record FaultCounts(int inUpgrade, int early, int inRush) {}
 
     /** Records clients on a cluster of this machine's processes, which start on the given build, and returns what the nemesis holds against it. */
-    AuditVerdict recordUnderFaults(Machines machines, int nodes, Command firstBuild, List<Fault> kinds, FaultCounts faults)
+    AuditVerdict recordUnderFaults(
+            Machines machines, int nodes, Command firstBuild, List<Fault> kinds, FaultCounts faults)
             throws IOException, InterruptedException, ExecutionException {
         Path connectionFile = Files.createDirectories(folder).resolve("cluster.json");
         try (var cluster = new Cluster(firstBuild, machines, nodes, connectionFile)) {

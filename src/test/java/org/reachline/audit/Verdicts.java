@@ -43,8 +43,8 @@ record Verdicts(JsonNode result) {
     Stream<JsonNode> entries() {
         return result.path("properties")
                 .valueStream()
-                .flatMap(entry -> Stream.concat(
-                        Stream.of(entry), entry.path("further").valueStream()));
+                .flatMap(entry ->
+                        Stream.concat(Stream.of(entry), entry.path("further").valueStream()));
     }
 
     Optional<JsonNode> entry(String name) {

@@ -3,6 +3,7 @@ package org.reachline.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,25 @@ class RemoteJobServiceTest {
 
             assertThat(jobs.withToken("digest").metrics().handle((_, failure) -> failure))
                     .isCompletedWithValueMatching(failure -> failure.getCause() instanceof UnavailableException);
+        }
+    }
+
+    @Test
+    void aWaitForAResultAtALeaderThatStandsStillGoesToItsSuccessor() {
+        AtomicReference<String> leader = new AtomicReference<>("paused");
+        try (MemoryNetwork network = new MemoryNetwork()) {
+            network.join("paused").serve(Topic.SCHEDULE, _ -> new CompletableFuture<>());
+            Response refusal = Response.ofFailure(new UnavailableException("the successor's reply"));
+            network.join("elected").serve(Topic.SCHEDULE, _ -> CompletableFuture.completedFuture(Cbor.write(refusal)));
+            JobService jobs = new RemoteJobService(
+                    network.join("member"),
+                    () -> Optional.of(MemoryNetwork.peer(leader.get())),
+                    String::isEmpty,
+                    List::of);
+            CompletableFuture<?> result = jobs.encodedResult("j", Duration.ofSeconds(4));
+            leader.set("elected");
+
+            assertThatThrownBy(result::join).hasRootCauseMessage("the successor's reply");
         }
     }
 

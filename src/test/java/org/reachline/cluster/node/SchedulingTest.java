@@ -589,6 +589,21 @@ class SchedulingTest {
         assertThat(attemptsAt(cluster, 0)).hasSize(1);
     }
 
+    /** With a time limit, such a job can leave undecided what it has shown as a pass. */
+    @Test
+    @KnownIssue(
+            because = "only the driver and the leader hold a running job's answers",
+            failsWith = "the answered task")
+    void theLossOfADriverTogetherWithTheLeaderLosesNoAnswer() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.of(0, 1e3), SimulatedTask.of(1, 1e8)));
+        cluster.time.pass(5_000);
+        cluster.nodes.getLast().crash();
+        cluster.node(cluster.catalog.leader()).crash();
+        cluster.finish(HOUR_MILLIS);
+        assertThat(attemptsAt(cluster, 0)).as("the answered task").hasSize(1);
+    }
+
     @Test
     void aFullDiskAndLinksThatWorkOneWayAreWorkedAround() {
         Simulation cluster = Simulation.settled(12);

@@ -55,7 +55,7 @@ enum Fault {
         boolean clocks = Clock.canBeSet();
         return Stream.of(values())
                 .filter(fault -> machines instanceof Machines.Isolated || !fault.needsRoot())
-                .filter(fault -> clocks || (fault != WRONG_CLOCK && fault != WRONG_LEADER_CLOCK))
+                .filter(fault -> clocks || !fault.setsClock())
                 .toList();
     }
 
@@ -64,6 +64,10 @@ enum Fault {
             case STALE_MAJORITY, PARTITION, PARTITION_LEADER, ONE_WAY_PARTITION, CUT_LINK, POWER_CUT -> true;
             default -> fillsDisk();
         };
+    }
+
+    boolean setsClock() {
+        return this == WRONG_CLOCK || this == WRONG_LEADER_CLOCK;
     }
 
     boolean fillsDisk() {

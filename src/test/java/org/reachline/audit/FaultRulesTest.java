@@ -53,6 +53,24 @@ class FaultRulesTest {
                 .containsExactly(Promise.DOCUMENTED_REPLIES);
     }
 
+    @Test
+    void aValidTokenMayBeRefusedOnlyUnderAWrongClock() {
+        List<Exchange> record =
+                List.of(ofToken(Exchange.Kind.CREATE_TOKEN, 1, 201), ofToken(Exchange.Kind.USE_TOKEN, 9, 401));
+        List<Fault> clock = List.of(Fault.WRONG_CLOCK);
+
+        assertThat(TokenRules.check(TokenRules.withoutExpiries(record, List.of(new Round(clock, 8, 10, "")))))
+                .isEmpty();
+        assertThat(TokenRules.check(TokenRules.withoutExpiries(record, List.of(new Round(clock, 3, 5, "")))))
+                .extracting(Breach::promise)
+                .containsExactly(Promise.TOKEN_HAS_ITS_RIGHTS);
+    }
+
+    private static Exchange ofToken(Exchange.Kind kind, long time, int status) {
+        var token = new AuditedSubmission("token", "ada", "", Map.of());
+        return new Exchange(kind, token, "", "node-1", time, time, status, AuditJson.MAPPER.createObjectNode());
+    }
+
     private static CheckpointRules afterRestart(String basis, Fault... faults) {
         return new CheckpointRules(
                 List.of(

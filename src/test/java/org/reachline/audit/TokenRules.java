@@ -3,6 +3,8 @@ package org.reachline.audit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.reachline.audit.Breach.Promise;
 import org.reachline.audit.Exchange.Kind;
@@ -38,6 +40,21 @@ final class TokenRules {
             }
         }
         return breaches;
+    }
+
+    /** Returns the record without the refusals of tokens that were made or used under a wrong clock, and so may look expired. */
+    static List<Exchange> withoutExpiries(List<Exchange> record, List<Round> wrongClocks) {
+        Predicate<Exchange> isMisdated = exchange -> wrongClocks.stream().anyMatch(round -> round.overlaps(exchange));
+        Set<String> misdated = record.stream()
+                .filter(exchange -> exchange.kind() == Kind.CREATE_TOKEN && isMisdated.test(exchange))
+                .map(made -> made.submission().label())
+                .collect(Collectors.toSet());
+        return record.stream()
+                .filter(use -> !(use.hasToken()
+                        && use.status() == 401
+                        && (isMisdated.test(use)
+                                || misdated.contains(use.submission().label()))))
+                .toList();
     }
 
     private static boolean liesBetween(Exchange made, Exchange revocation, Exchange use) {

@@ -57,7 +57,14 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
                     nemesis.inject(kinds, faults.inRush());
                 }
             });
-            return AuditVerdict.ofFaults(nemesis.breaches(), nemesis.finish(), readRecord());
+            List<Round> rounds = nemesis.finish();
+            AuditJson.writeLines(
+                    wrongClocksFile(),
+                    rounds.stream()
+                            .filter(round -> round.faults().stream().anyMatch(Fault::setsClock))
+                            .map(round -> new Round(round.faults(), round.startNanos(), round.endNanos(), ""))
+                            .toList());
+            return AuditVerdict.ofFaults(nemesis.breaches(), rounds, readRecord());
         }
     }
 
@@ -88,11 +95,17 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
     }
 
     AuditVerdict judge(List<Exchange> record) throws IOException, InterruptedException, ExecutionException {
-        return AuditVerdict.of(workload, record, traces());
+        List<Round> wrongClocks =
+                Files.exists(wrongClocksFile()) ? AuditJson.readLines(wrongClocksFile(), Round.class) : List.of();
+        return AuditVerdict.of(workload, TokenRules.withoutExpiries(record, wrongClocks), traces());
     }
 
     Path traces() {
         return folder.resolve("traces");
+    }
+
+    private Path wrongClocksFile() {
+        return folder.resolve("wrong-clocks.jsonl");
     }
 
     private Path recordFile() {

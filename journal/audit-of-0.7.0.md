@@ -1,0 +1,71 @@
+# The audit of 0.7.0
+
+The [audit of 0.5.0](audit-of-0.5.0.md) knew nothing of this release, and few of its jobs lasted long enough to resume. A model that wrote none of the product extended it.
+That entry's promises are still judged as it says. This one has the new promises, the runs, and a second reading of changed tests and of the known issues.
+
+## What is new, and how it is judged
+
+| Promise | How it is judged |
+|---|---|
+| Zones give the counts and verdicts of one machine, also after a fault | `RIGHT_ANSWER`, on a transfer line and revisions of the small factory in milliseconds. The local check uses zones too, so this tests the cluster and not the zones. |
+| A search that loses a node is mended | The same rule. Mended searches are counted from the logs. That one *must* be mended is not judged. |
+| A decided job has the count's verdicts, and its bounds hold | `DecidedRules`: each pass, finding, time, bound, `entered` and kind of warning. What it does not give must be listed as undecided, and only a time limit or a finding excuses that. |
+| A verdict that is shown early is right, and stays | `EarlyVerdictRules`. Clients read such jobs five times a second. |
+| Stored proofs change no verdict | The same rules. A [serial number](#choices) makes each submission of the factory a new model with the old stations. |
+| A composition goes on from its saved count | `RIGHT_ANSWER`, with `TERM` aimed at the node that composes. |
+| A worker takes a lost member's place | `LOSE_MEMBER` wipes a member, demands a replacement within 90 s, and lets further faults follow. |
+| A drain ends, and the node can then go | `DRAIN` demands exit 0 within 90 s, and wipes the node if the command says that it can be stopped. The rule on checkpoints does not count that as damage. |
+| Nodes are upgraded one at a time in mid-night | All rules, with faults between the steps. In the end the status must show the new build on all. |
+| A start after a power cut needs no operator | `POWER_CUT` also deletes the nodes' notes in memory. It loses no unsynced write, so syncs are still not judged. |
+
+## Choices
+
+- **A phase with few, long jobs comes first.** In the rush most jobs are too short to meet a fault, and the long ones wait for cores.
+- **A serial number** is a place that nothing touches. Without it the store answers each repetition at once, and every further model would cost a local count.
+- **The second build is a copy with one more file in its jar,** unless a real one is named. Nodes then treat it as other code, but it cannot show a changed format.
+
+## Runs
+
+All had six nodes on three cores of a busy machine, and the small workload of seed 701.
+
+| Seed | Product | Faults | Requests | Jobs that ended with verdicts | Long searches that resumed or were mended | Verdicts shown early | Traces |
+|---|---|---|---|---|---|---|---|
+| 701 | 4d72f6a3 | 18 of 12 kinds, and an upgrade | 5,080 | 76, 9 of them decided | 14 of 50 | 561 | 297 |
+| 702 | From 4d72f6a3 to 5504d7e7 | Given up after 8 | | | | | |
+| 703 | 5504d7e7 | 29 of all kinds, and an upgrade | 13,299 | 143, 10 of them decided | 9 of 13 | 461 | 891 |
+
+**No run showed a wrong answer, or a lost job or result.** Seven searches were mended, and 87 went on from a checkpoint. All three ended as failures, for these reasons.
+
+## What they found
+
+- **A pass that was shown can end as undecided** (701, two jobs). One had shown all its 169 passes. Its driver was paused while the leader had `TERM`, its proofs began again, and its time limit left 129 open.
+  The other lost one pass to a power cut and the 60 s after a finding. Only the driver and the leader hold a running job's answers. It is now a known issue with a test.
+  The rule leaves out jobs that lived through an election, so it still holds the product to the loss of any one node but the leader.
+- **A short search started over** (703). The node that had saved its checkpoint was dead for 33 s, and another's disk had been put back. That fits the known issue of that name, but the log does not say who held the second copy. The rule still calls it a breach.
+- **Two builds with a changed format lose their leader** (702). A field had left the restart permit, and each new leader failed to read the old one. Neither build is released, so no promise is broken.
+  But nothing refused the mix. Only a raised version does, so run the audit with `--upgrade-from` before each release that is to be upgraded node by node.
+- **A leader whose clock is ten years ahead refuses valid tokens,** until the clock is right again (703). That follows from their expiry.
+
+## Rules of mine that were wrong
+
+- The count's warning that a cycle is "not ruled out" is no finding, so a proof may rightly lack it.
+- A time limit may cost a trace.
+- The rule on tokens was older than their expiry. A refusal now passes if the token was made or used in a round with a wrong clock. A revoked token must still never work.
+
+## Changed tests
+
+| Test | Judgement |
+|---|---|
+| `ComparisonTest` | As strict. The revision that now passes renames a module and keeps its invariant, and the looser one beside it must not pass. |
+| `ExportCommandTest` | It had lost its first case: the default method on an empty store. That is back, and passes. |
+| `RemoteJobServiceTest` | A wait for a result at a paused leader had given way to a simpler call. It is back, and passes. |
+| `NightCommandsTest` | Stricter: the mistake must be named in the last model of 101, where it was in the first of 201. |
+| `ZoneTrialTest` | As strict. A kept graph now gets a trial on purpose, which `GraphAfterTurnTest` checks, and an export still gets none. |
+
+## Known issues against their tests
+
+Each test that is expected to fail has a line in the known issues or in the limits of the promises. Two on kept graphs had none, and now have.
+Two lines got a test: the silent program at a lost member's address, and the job that takes over 15 minutes to end each node.
+
+Three lines on behaviour still have none: a check with `--verdicts-only` that does not end, a far trace that fits nowhere, and a long composition that never ends. Paths that are not UTF-8 have tests of their refusal.
+About twenty lines only say that something is slow, and no test may assert a speed. Their figures were not measured again.

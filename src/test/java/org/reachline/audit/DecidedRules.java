@@ -12,14 +12,14 @@ import org.reachline.audit.Breach.Promise;
 /** Judges one result that is {@code decided}, or was cut short by its time limit, against the complete result of a local count without reuse. */
 final class DecidedRules {
     private final Exchange exchange;
-    private final Verdicts shown;
-    private final Verdicts exact;
+    private final ResultVerdicts shown;
+    private final ResultVerdicts exact;
     private final List<Breach> breaches = new ArrayList<>();
 
     private DecidedRules(Exchange exchange, JsonNode exact) {
         this.exchange = exchange;
-        this.shown = new Verdicts(exchange.reply());
-        this.exact = new Verdicts(exact);
+        this.shown = new ResultVerdicts(exchange.reply());
+        this.exact = new ResultVerdicts(exact);
     }
 
     static List<Breach> check(Exchange exchange, JsonNode exact) {
@@ -55,12 +55,12 @@ final class DecidedRules {
     }
 
     private void checkFindings() {
-        for (Verdicts.Finding finding : shown.findings()) {
+        for (ResultVerdicts.Finding finding : shown.findings()) {
             require(
                     exact.hasFinding(finding.name()) || exact.leavesOpen(finding.requirement()),
                     "A false finding " + finding.name());
         }
-        for (Verdicts.Finding finding : exact.findings()) {
+        for (ResultVerdicts.Finding finding : exact.findings()) {
             require(
                     shown.hasFinding(finding.name()) || shown.leavesOpen(finding.requirement()),
                     "The finding " + finding.name() + " is neither shown nor undecided");
@@ -69,13 +69,13 @@ final class DecidedRules {
 
     private void checkProperties() {
         shown.entries().filter(entry -> entry.path("holds").asBoolean()).forEach(pass -> {
-            String name = Verdicts.nameOf(pass);
+            String name = ResultVerdicts.nameOf(pass);
             boolean failsAnywhere = !pass.hasNonNull("configuration")
                     && exact.breaks(pass.path("name").asText());
             require(!exact.hasFinding(name) && !failsAnywhere, "A false pass of " + name);
         });
         exact.entries().forEach(right -> {
-            String name = Verdicts.nameOf(right);
+            String name = ResultVerdicts.nameOf(right);
             shown.entry(name)
                     .ifPresentOrElse(
                             entry -> checkTimes(name, entry, right),
@@ -124,7 +124,7 @@ final class DecidedRules {
     }
 
     /** A cycle that is only "not ruled out" says how far a check has looked, which may differ. */
-    private static Set<String> kindsOfWarnings(Verdicts verdicts) {
+    private static Set<String> kindsOfWarnings(ResultVerdicts verdicts) {
         return verdicts.result()
                 .path("warnings")
                 .valueStream()

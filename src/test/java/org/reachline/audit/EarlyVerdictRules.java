@@ -67,7 +67,7 @@ final class EarlyVerdictRules {
     }
 
     private static boolean isIn(Shown verdict, JsonNode result) {
-        var verdicts = new Verdicts(result);
+        var verdicts = new ResultVerdicts(result);
         return verdict.holds()
                 ? !verdicts.breaks(verdict.name()) && !verdicts.leavesOpen(verdict.name())
                 : verdicts.hasFinding(verdict.name());

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The verdicts of a complete or decided result, read as the manual describes its JSON. */
-record Verdicts(JsonNode result) {
+record ResultVerdicts(JsonNode result) {
     /** What the progress calls the requirement that no configuration deadlocks. */
     private static final String NO_DEADLOCK = "no deadlock";
 
@@ -17,7 +17,7 @@ record Verdicts(JsonNode result) {
         Stream<Finding> ofProperties = entries()
                 .filter(entry -> !entry.path("holds").asBoolean())
                 .map(entry -> new Finding(nameOf(entry), entry.path("name").asText()));
-        return Stream.concat(ofProperties, configurations().flatMap(Verdicts::findingsOf))
+        return Stream.concat(ofProperties, configurations().flatMap(ResultVerdicts::findingsOf))
                 .toList();
     }
 

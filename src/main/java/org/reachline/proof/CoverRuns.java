@@ -33,7 +33,7 @@ final class CoverRuns {
 
     private final LargeShapes largeShapes;
     private volatile boolean guessesSizes = true;
-    private volatile boolean hasGuessed;
+    
 
     /** @param fromStore whether an earlier check has found it */
     record Solved<A>(A answer, boolean fromStore) {}
@@ -54,19 +54,20 @@ final class CoverRuns {
         largeShapes = new LargeShapes(resources.store());
     }
 
-    /** Has each search made from now on, however others of its shape have fared. Returns whether any has been left out. */
-    boolean stopGuessingSizes() {
-        guessesSizes = false;
-        return hasGuessed;
-    }
+    /** Has each search made from now on, however others of its shape have fared. */
+    void stopGuessingSizes() { guessesSizes = false; }
 
-    /** Returns nothing if the budget or the memory is too small. */
-    <A> Optional<Solved<A>> solve(CoverNet net, CoverQuery<A> query, long mostWork) {
+    /**
+     * Returns nothing if the budget or the memory is too small.
+     *
+     * @param overtime see {@link CoverSearch#allowOvertime}
+     */
+    <A> Optional<Solved<A>> solve(CoverNet net, CoverQuery<A> query, long mostWork, boolean overtime) {
         Run run = runs.computeIfAbsent(new Job(net, query), _ -> new Run());
         run.lock.lock();
         try {
             if (run.solved == null && mostWork > run.spentInVain) {
-                solveAnew(net, query, mostWork, run);
+                solveAnew(net, query, mostWork, overtime, run);
             }
             return Optional.ofNullable(run.solved)
                     .map(known -> new Solved<>(query.answerType().cast(known.answer()), known.fromStore()));
@@ -76,11 +77,11 @@ final class CoverRuns {
     }
 
     /** An interface is always stored, so that a result can tell which stations are unchanged. */
-    private <A> void solveAnew(CoverNet net, CoverQuery<A> query, long mostWork, Run run) {
+    private <A> void solveAnew(CoverNet net, CoverQuery<A> query, long mostWork, boolean overtime, Run run) {
         boolean isInterface = query instanceof InterfaceQuery;
         if (!isInterface
                 && run.spentInVain == 0
-                && search(net, query, TRIFLING_WORK, run).isPresent()) {
+                && search(net, query, TRIFLING_WORK, false, run).isPresent()) {
             return;
         }
         Store store = resources.store();
@@ -88,19 +89,20 @@ final class CoverRuns {
         Optional<byte[]> stored = store.get(key);
         if (stored.isPresent()) {
             run.solved = new Solved<>(Cbor.read(stored.orElseThrow(), query.answerType()), true);
-        } else if (guessesSizes && !isInterface && largeShapes.has(net, query, mostWork)) {
-            hasGuessed = true;
-        } else {
-            search(net, query, mostWork, run).ifPresent(whole -> store.put(key, Cbor.write(whole)));
+        } else if (!guessesSizes || isInterface || !largeShapes.has(net, query, mostWork)) {
+            search(net, query, mostWork, overtime, run).ifPresent(whole -> store.put(key, Cbor.write(whole)));
         }
     }
 
-    private <A> Optional<A> search(CoverNet net, CoverQuery<A> query, long mostWork, Run run) {
+    private <A> Optional<A> search(CoverNet net, CoverQuery<A> query, long mostWork, boolean overtime, Run run) {
         Optional<A> answer = explore(net, mostWork, search -> {
+            if (overtime) {
+ search.allowOvertime();
+}
             try {
                 return Optional.of(query.answer(search));
             } finally {
-                if (search.work() > mostWork && mostWork > TRIFLING_WORK) {
+                if (search.isOverBudget() && mostWork > TRIFLING_WORK) {
                     largeShapes.add(net, query, mostWork);
                 }
             }

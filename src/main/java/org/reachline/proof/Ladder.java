@@ -65,7 +65,8 @@ public final class Ladder implements Decider {
             if (effort == Effort.LEMMAS) {
                 beforeLargePasses.decide(board, resources);
             }
-            if (effort == Effort.ALL && !board.isDecided() && runs.stopGuessingSizes()) {
+            if (effort == Effort.ALL && !board.isDecided()) {
+ runs.stopGuessingSizes();
                 Stream.concat(Stream.of(climb.get()), ungrouped.get().stream()).forEach(Climb::forgetExcesses);
             }
             if (!board.isDecided()) {

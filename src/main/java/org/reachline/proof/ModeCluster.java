@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.proof.cover.PathQuery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -120,6 +121,12 @@ final class ModeCluster {
                 .collect(Collectors.toSet());
     }
 
+    /** Whether no search of the line has been too large, as far as it has the deep buffers' interfaces. */
+    boolean lineFits() {
+        Rung first = rungs.commonLines(Effort.LINE).getFirst();
+        return !isTooLarge(PathQuery.class, first);
+    }
+
     boolean isWholeLine(Rung rung) {
         return rung.stations().equals(graph.stations);
     }
@@ -150,8 +157,9 @@ final class ModeCluster {
 
     /** Does the same with the first of some queries of one kind that fits. */
     <A> Optional<A> ask(Cover cover, Rung rung, List<? extends CoverQuery<A>> queries) {
+        boolean isFirstLine = rungs.commonLines(Effort.LINE).getFirst().equals(rung);
         Optional<A> answer = queries.stream()
-                .flatMap(query -> runs.solve(cover.net(), query, rung.mostWork()).stream())
+                .flatMap(query -> runs.solve(cover.net(), query, rung.mostWork(), isFirstLine).stream())
                 .map(CoverRuns.Solved::answer)
                 .findFirst();
         LOG.debug("modes {}, {}: {}", modes, rung, answer);
@@ -197,7 +205,7 @@ final class ModeCluster {
         }
     }
 
-    /** Has all tried again that seemed too large. Nothing else uses the cluster meanwhile. */
+    /** Has all tried again that seemed too large, and progress proved anew. Nothing else uses the cluster meanwhile. */
     void forgetExcesses() {
         excesses.clear();
         forgetProgress();
@@ -214,15 +222,15 @@ final class ModeCluster {
     }
 
     /** Proves what comes on some path or on all, once for each kind of paths. */
-    ProgressProofs progressProofs(ProgressProofs.@Nullable AllPaths paths, TimeProofs time) {
+    ProgressProofs progressProofs(ProgressProofs.@Nullable AllPaths paths, TimeProofs time, Effort effort) {
         return progressProofs
                 .computeIfAbsent(
-                        Optional.ofNullable(paths), _ -> Suppliers.memoize(() -> new ProgressProofs(this, time, paths)))
+                        Optional.ofNullable(paths), _ -> Suppliers.memoize(() -> new ProgressProofs(this, time, paths, effort)))
                 .get();
     }
 
-    RunOutProofs runOutProofs(TimeProofs time) {
-        runOutProofs.compareAndSet(null, Suppliers.memoize(() -> new RunOutProofs(this, time, declaredFairness())));
+    RunOutProofs runOutProofs(TimeProofs time, Effort effort) {
+        runOutProofs.compareAndSet(null, Suppliers.memoize(() -> new RunOutProofs(this, time, declaredFairness(), effort)));
         return requireNonNull(runOutProofs.get()).get();
     }
 
@@ -243,7 +251,7 @@ final class ModeCluster {
                 .filter(station -> !rung.exact().get(station))
                 .forEach(station -> interfaceOf(
                                 boundariesOn(rung, reads).get(station).showing(reads, line), granted)
-                        .ifPresent(face -> faces.put(station, face)));
+                        .ifPresent(face -> faces.put(station, rung.isTimeless() ? face.withoutTimes() : face)));
         faces.keySet().forEach(exact::clear);
         if (faces.values().stream().anyMatch(StationInterface::relaysEvents)
                 && new CoverBuilder(line, boundaries, modes, exact, faces, granted).hasEdgesThatForceEachOther()) {
@@ -289,7 +297,7 @@ final class ModeCluster {
         return runs.solve(
                         cover.net(),
                         new InterfaceQuery(MOST_PHASES, source.boundary.eventSignals(), source.boundary.quietInputs()),
-                        INTERFACE_WORK)
+                        INTERFACE_WORK, false)
                 .map(solved -> {
                     LOG.debug("modes {}, {}: {}", modes, source.boundary.station(), solved);
                     modes.stream()

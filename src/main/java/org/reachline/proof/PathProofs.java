@@ -176,9 +176,9 @@ final class PathProofs {
     private CoverBuilder newCover(Rung rung, Reads reads, boolean withExits) {
         CoverBuilder builder = cluster.newGame(rung, reads, time);
         if (effort.hasLemmas() && (!cluster.isWholeLine(rung) || !reads.equals(Reads.NOTHING))) {
-            cluster.progressProofs(null, time).addSurePaths(builder, rung);
+            cluster.progressProofs(null, time, effort).addSurePaths(builder, rung);
             if (withExits && rung.stations().equals(cluster.graph.freezing)) {
-                cluster.runOutProofs(time).addSurePaths(builder);
+                cluster.runOutProofs(time, effort).addSurePaths(builder);
             }
         }
         if (withExits) {

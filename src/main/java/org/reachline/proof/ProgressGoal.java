@@ -22,7 +22,7 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
     record Attempt(ProgressGoal goal, Rung slice) {}
 
     /** Returns the attempts for each input of a cluster's stations, and for what their interfaces cannot promise. */
-    static List<Attempt> attemptsIn(ModeCluster cluster) {
+    static List<Attempt> attemptsIn(ModeCluster cluster, Effort effort) {
         Set<LineCondition.Part> read = new LinkedHashSet<>();
         for (int mode : cluster.modes) {
             int[] owners = cluster.line.mode(mode).stationOf();
@@ -44,7 +44,19 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
                     .forEach(goal -> attempts.add(
                             goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
         });
-        return List.copyOf(attempts);
+        return Stream.concat(attempts.stream(), attemptsOnTheLine(cluster, effort))
+                .map(attempt -> new Attempt(attempt.goal, attempt.slice.forProgress(effort)))
+                .toList();
+    }
+
+    /** A line that is small enough without its deep buffers' counts can show that their inputs come. Each buffer is then searched alone. */
+    private static Stream<Attempt> attemptsOnTheLine(ModeCluster cluster, Effort effort) {
+        Rung line = cluster.rungs.commonLines(Effort.LARGE_LINE).getFirst();
+        return cluster.graph.deep.stream()
+                .filter(_ -> effort == Effort.ALL || cluster.lineFits())
+                .boxed()
+                .flatMap(station -> cluster.boundaries.get(station).inputs().stream()
+                        .map(input -> new Attempt(new ProgressGoal(station, input, LineCondition.constant(false)), line)));
     }
 
     /** Returns what a station is sure to do, although its interface cannot show that, if it hides a count, a choice or a timer. */

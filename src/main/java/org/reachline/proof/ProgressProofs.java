@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.BitSet;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import java.util.ArrayList;
@@ -44,11 +45,11 @@ final class ProgressProofs {
     record AllPaths(Fairness fairness, Set<LineSwitch> switches, boolean acrossRestarts) {}
 
     /** @param paths those on each of which a goal must come, or null if it is enough that some path by steps has it */
-    ProgressProofs(ModeCluster cluster, TimeProofs time, @Nullable AllPaths paths) {
+    ProgressProofs(ModeCluster cluster, TimeProofs time, @Nullable AllPaths paths, Effort effort) {
         this.cluster = cluster;
         this.time = time;
         this.paths = paths;
-        List<Attempt> attempts = ProgressGoal.attemptsIn(cluster);
+        List<Attempt> attempts = ProgressGoal.attemptsIn(cluster, effort);
         Map<Attempt, List<ProgressLemma>> tried = new HashMap<>();
         boolean gaining = true;
         for (int round = 0; gaining && round <= 2 * cluster.graph.stations.cardinality(); round++) {
@@ -125,9 +126,10 @@ final class ProgressProofs {
         });
     }
 
-    /** Those of the goal's station come first. */
+    /** Those of the goal's station come first. All of a whole line's would be too many. */
     private List<LineCondition> observablesOf(Attempt attempt) {
-        return IntStream.concat(IntStream.of(attempt.goal().station()), attempt.slice().stations().stream())
+        BitSet others = cluster.isWholeLine(attempt.slice()) ? new BitSet() : attempt.slice().stations();
+        return IntStream.concat(IntStream.of(attempt.goal().station()), others.stream())
                 .distinct()
                 .boxed()
                 .flatMap(station -> cluster.boundaries.get(station).observedConditions().stream())

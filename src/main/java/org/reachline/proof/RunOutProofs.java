@@ -31,6 +31,7 @@ final class RunOutProofs {
     private static final long WORK_PER_STATION = 3_000_000;
 
     private final ModeCluster cluster;
+    private final Effort effort;
     private final RunOutPolicy policy;
     private final ProgressProofs inputs;
 
@@ -42,10 +43,11 @@ final class RunOutProofs {
 
     private final List<LineSwitch> opening;
 
-    RunOutProofs(ModeCluster cluster, TimeProofs time, Fairness declared) {
+    RunOutProofs(ModeCluster cluster, TimeProofs time, Fairness declared, Effort effort) {
+        this.effort = effort;
         this.cluster = cluster;
         policy = RunOutPolicy.of(cluster, declared);
-        inputs = new ProgressProofs(cluster, time, new ProgressProofs.AllPaths(policy.fairness(), Set.of(), false));
+        inputs = new ProgressProofs(cluster, time, new ProgressProofs.AllPaths(policy.fairness(), Set.of(), false), effort);
         List<LineSwitch> switches = cluster.modes.stream()
                 .filter(mode -> time.rulesOutInstantLoops(
                         cluster, List.of(mode), _ -> false, policy.fairness().rare()))
@@ -75,7 +77,7 @@ final class RunOutProofs {
                         .stream()
                         .mapToObj(StationGraph::only);
         return Stream.concat(Stream.of(new BitSet()), buffers)
-                .map(exact -> cluster.rungs.rung("", exact, slice, 1, WORK_PER_STATION))
+                .map(exact -> cluster.rungs.rung("", exact, slice, 1, WORK_PER_STATION).forProgress(effort))
                 .distinct();
     }
 

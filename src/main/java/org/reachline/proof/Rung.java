@@ -10,10 +10,21 @@ import java.util.BitSet;
  * @param stations all that are there. The others of them are there as their interfaces, unless those are too large.
  * @param mostZones of one marking, before they become a hull
  * @param mostWork the budget of one search
+ * @param isTimeless whether its interfaces tell only which phases end, and not when. Modes and revisions that differ in times then look alike.
  */
-record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mostWork) {
+record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mostWork, boolean isTimeless) {
+    Rung(String words, BitSet exact, BitSet stations, int mostZones, long mostWork) {
+        this(words, exact, stations, mostZones, mostWork, false);
+    }
+
+    /** Returns the rung for lemmas on progress, which seldom depend on how long anything takes. Only the last pass spends much on them. */
+    Rung forProgress(Effort effort) {
+        boolean last = effort == Effort.ALL;
+        return new Rung(words, exact, stations, mostZones, last ? Math.max(mostWork, Effort.LARGE_LINE.lineWork) : mostWork, !last && !Boolean.getBoolean("timed"));
+    }
+
     Rung withZones(int most) {
-        return new Rung(words, exact, stations, most, mostWork);
+        return new Rung(words, exact, stations, most, mostWork, isTimeless);
     }
 
     /** Whether it is one of the last, which give up no more than they must. */
@@ -23,7 +34,7 @@ record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mos
 
     /** Whether a search on it is bound to pass its budget, if one on another has. */
     boolean isHarderThan(Rung other) {
-        return hasAllOf(other) && mostZones >= other.mostZones && mostWork <= other.mostWork;
+        return hasAllOf(other) && mostZones >= other.mostZones && mostWork <= other.mostWork && isTimeless == other.isTimeless;
     }
 
     /** Whether it has each station of another, at least as exactly. */

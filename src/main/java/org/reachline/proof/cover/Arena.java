@@ -1,5 +1,7 @@
 package org.reachline.proof.cover;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ final class Arena {
     final CoverSearch search;
     final BitSet reached = new BitSet();
     final int reachedCount;
+    final Supplier<MarkingParts> parts = Suppliers.memoize(() -> new MarkingParts(this));
 
     /** The markings in which time cannot pass without end. */
     final BitSet limited = new BitSet();

@@ -33,6 +33,18 @@ public record Automaton(List<BitSet> phases, BitSet restarting, List<Part> modes
     /** How a step starts within the station, and all signals that it has. */
     public record Label(Start start, BitSet signals) {}
 
+    /** Returns one with all its runs, whose steps may come at any time, and whose caps tell only whether a phase lasts no time, some, or any. */
+    public Automaton withoutTimes() {
+        return PhaseMerger.merge(new Automaton(phases, restarting, modes.stream().map(Automaton::withoutTimes).toList()));
+    }
+
+    private static Part withoutTimes(Part part) {
+        return new Part(
+                part.declared,
+                part.caps.stream().map(cap -> cap > 0 && cap != UNBOUNDED ? CoverNet.LONGEST_TIME - 1 : cap).toList(),
+                part.arcs.stream().map(arc -> new Arc(arc.source, arc.target, arc.label, 0, UNBOUNDED, arc.isIdle)).toList());
+    }
+
     public boolean hasIdleArcs() {
         return modes.stream().flatMap(part -> part.arcs.stream()).anyMatch(Arc::isIdle);
     }

@@ -1,14 +1,13 @@
 package org.reachline.proof.cover;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntPredicate;
-import org.reachline.model.ordering.StrongParts;
 import org.reachline.proof.cover.PathFormula.FairSignals;
 import org.reachline.proof.cover.PathFormula.Inevitable;
 
@@ -28,13 +27,18 @@ final class EndlessPaths {
     private final Arena arena;
     private final CoverGraph graph;
     private final FairSignals fairness;
+    private final MarkingParts parts;
     /** The edges that are not yet ruled out from repeating. */
     private final BitSet recurring = new BitSet();
+
+    /** All that the edges within a part have. */
+    private record InnerMoves(BitSet signals, BitSet restarted) {}
 
     private EndlessPaths(Arena arena, FairSignals fairness) {
         this.arena = arena;
         this.fairness = fairness;
         graph = arena.graph;
+        parts = arena.parts.get();
     }
 
     /**
@@ -65,12 +69,9 @@ final class EndlessPaths {
         EndlessPaths paths = new EndlessPaths(arena, new FairSignals(List.of(), List.of(), List.of()));
         arena.reached.stream().forEach(marking -> paths.addEdges(marking, edges));
         BitSet onLoops = new BitSet();
-        for (Set<Integer> part :
-                paths.partsOf(arena.reached.stream().boxed().toList(), arena.reached::get, _ -> true)) {
-            if (paths.innerEdges(part)
-                    .intStream()
-                    .anyMatch(edge -> arena.graph.move(edge).has(signal))) {
-                part.forEach(onLoops::set);
+        for (int[] part : paths.partsOf(arena.reached.stream().toArray())) {
+            if (paths.innerMovesOf(part).signals.get(signal)) {
+                IntStream.of(part).forEach(onLoops::set);
             }
         }
         return onLoops;
@@ -90,68 +91,67 @@ final class EndlessPaths {
     private BitSet cyclesOf(BitSet among, IntPredicate edges) {
         BitSet onCycles = new BitSet();
         BitSet sources = arena.where(marking -> among.get(marking) && arena.anyEdge(marking, edges));
-        for (Set<Integer> part : partsOf(sources.stream().boxed().toList(), sources::get, edges)) {
-            part.stream()
-                    .filter(marking ->
-                            !targetsOf(marking, part::contains, edges).isEmpty())
+        IntPredicate loops = edge -> recurring.get(edge) && edges.test(edge);
+        for (int[] part : parts.split(sources.stream().toArray(), loops)) {
+            IntStream.of(part)
+                    .filter(marking -> arena.anyEdge(marking, edge -> loops.test(edge) && parts.isInner(marking, edge)))
                     .forEach(onCycles::set);
         }
         return onCycles;
     }
 
     private void findDivergentParts(BitSet among) {
-        Deque<Set<Integer>> parts =
-                new ArrayDeque<>(partsOf(among.stream().boxed().toList(), among::get, _ -> true));
-        while (!parts.isEmpty()) {
-            Set<Integer> part = parts.pop();
-            arena.search.spend(4L * part.size());
-            IntArrayList inner = innerEdges(part);
-            List<Integer> missed = fairness.fair().stream()
-                    .filter(signal ->
-                            inner.intStream().noneMatch(edge -> graph.move(edge).has(signal)))
-                    .toList();
+        Deque<int[]> pending = new ArrayDeque<>(partsOf(among.stream().toArray()));
+        while (!pending.isEmpty()) {
+            int[] part = pending.pop();
+            arena.search.spend(4L * part.length);
+            InnerMoves inner = innerMovesOf(part);
+            List<Integer> missed = fairness.fair().stream().filter(signal -> !inner.signals.get(signal)).toList();
             List<Inevitable> overdue = fairness.lemmas().stream()
-                    .filter(lemma ->
-                            inner.intStream().noneMatch(edge -> graph.move(edge).has(lemma.signal()))
-                                    && part.stream().noneMatch(marking -> graph.holds(lemma.state(), marking)))
+                    .filter(lemma -> !inner.signals.get(lemma.signal())
+                            && IntStream.of(part).noneMatch(marking -> graph.holds(lemma.state(), marking)))
                     .toList();
-            BitSet restarted = new BitSet();
-            inner.forEach(edge -> restarted.or(graph.move(edge).restarts()));
-            Set<Integer> rest = Set.copyOf(part.stream()
-                    .filter(marking -> !hasIdleClock(marking, arena.boundedIn, restarted)
+            int[] rest = IntStream.of(part)
+                    .filter(marking -> !hasIdleClock(marking, arena.boundedIn, inner.restarted)
                             && overdue.stream().noneMatch(lemma -> graph.holds(lemma.region(), marking))
-                            && !surelyCanFire(marking, missed, restarted))
-                    .toList());
+                            && !surelyCanFire(marking, missed, inner.restarted))
+                    .toArray();
             boolean lostEdges = false;
             for (int marking : rest) {
                 lostEdges |= dropRivalsOf(missed, marking);
             }
-            if (rest.size() < part.size() || lostEdges) {
-                parts.addAll(partsOf(List.copyOf(rest), rest::contains, _ -> true));
-            } else if (letsTimeDiverge(part, restarted)) {
-                part.forEach(divergent::set);
-                inner.forEach(repeating::set);
+            if (rest.length < part.length || lostEdges) {
+                pending.addAll(partsOf(rest));
+            } else if (letsTimeDiverge(part, inner.restarted)) {
+                IntStream.of(part).forEach(divergent::set);
+                forEachInnerEdge(part, repeating::set);
             }
         }
     }
 
     /** Whether time passes in some marking of a part that no clock stops for good. */
-    private boolean letsTimeDiverge(Set<Integer> part, BitSet restarted) {
-        return part.stream()
-                .anyMatch(marking ->
-                        !graph.deadlines(marking).urgent && !hasIdleClock(marking, arena.stoppedBy, restarted));
+    private boolean letsTimeDiverge(int[] part, BitSet restarted) {
+        return IntStream.of(part)
+                .anyMatch(marking -> !graph.deadlines(marking).urgent && !hasIdleClock(marking, arena.stoppedBy, restarted));
     }
 
-    private IntArrayList innerEdges(Set<Integer> part) {
-        IntArrayList inner = new IntArrayList();
+    private InnerMoves innerMovesOf(int[] part) {
+        InnerMoves inner = new InnerMoves(new BitSet(), new BitSet());
+        forEachInnerEdge(part, edge -> {
+            inner.signals.or(graph.move(edge).signals());
+            inner.restarted.or(graph.move(edge).restarts());
+        });
+        return inner;
+    }
+
+    private void forEachInnerEdge(int[] part, IntConsumer action) {
         for (int marking : part) {
             for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
-                if (recurring.get(edge) && part.contains(graph.knownTarget(edge))) {
-                    inner.add(edge);
+                if (recurring.get(edge) && parts.isInner(marking, edge)) {
+                    action.accept(edge);
                 }
             }
         }
-        return inner;
     }
 
     /** Whether a marking is in the set of some place whose clock does not restart. */
@@ -205,26 +205,7 @@ final class EndlessPaths {
         return dropped;
     }
 
-    private List<Set<Integer>> partsOf(List<Integer> markings, IntPredicate among, IntPredicate edges) {
-        arena.search.spend(16L * markings.size());
-        return StrongParts.of(markings, marking -> targetsOf(marking, among, edges), marking -> {
-            IntArrayList sources = new IntArrayList();
-            arena.forEachSource(marking, source -> {
-                if (among.test(source) && targetsOf(source, among, edges).contains((int) marking)) {
-                    sources.add(source);
-                }
-            });
-            return sources;
-        });
-    }
-
-    private IntArrayList targetsOf(int marking, IntPredicate among, IntPredicate edges) {
-        IntArrayList targets = new IntArrayList();
-        for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
-            if (recurring.get(edge) && edges.test(edge) && among.test(graph.knownTarget(edge))) {
-                targets.add(graph.knownTarget(edge));
-            }
-        }
-        return targets;
+    private List<int[]> partsOf(int[] markings) {
+        return parts.split(markings, recurring::get);
     }
 }

@@ -15,6 +15,10 @@ public record StationInterface(Boundary boundary, Automaton automaton, Map<Integ
         return automaton.modes().get(requireNonNull(partOfMode.get(mode)));
     }
 
+    public StationInterface withoutTimes() {
+        return new StationInterface(boundary, automaton.withoutTimes(), partOfMode);
+    }
+
     /** Whether some event that it takes makes it send one. */
     public boolean relaysEvents() {
         int firstOutput = boundary.inputs().size() + boundary.tracked().size();

@@ -57,17 +57,13 @@ final class CoverRuns {
     /** Has each search made from now on, however others of its shape have fared. */
     void stopGuessingSizes() { guessesSizes = false; }
 
-    /**
-     * Returns nothing if the budget or the memory is too small.
-     *
-     * @param overtime see {@link CoverSearch#allowOvertime}
-     */
-    <A> Optional<Solved<A>> solve(CoverNet net, CoverQuery<A> query, long mostWork, boolean overtime) {
+    /** Returns nothing if the budget or the memory is too small. */
+    <A> Optional<Solved<A>> solve(CoverNet net, CoverQuery<A> query, long mostWork) {
         Run run = runs.computeIfAbsent(new Job(net, query), _ -> new Run());
         run.lock.lock();
         try {
             if (run.solved == null && mostWork > run.spentInVain) {
-                solveAnew(net, query, mostWork, overtime, run);
+                solveAnew(net, query, mostWork, run);
             }
             return Optional.ofNullable(run.solved)
                     .map(known -> new Solved<>(query.answerType().cast(known.answer()), known.fromStore()));
@@ -77,11 +73,11 @@ final class CoverRuns {
     }
 
     /** An interface is always stored, so that a result can tell which stations are unchanged. */
-    private <A> void solveAnew(CoverNet net, CoverQuery<A> query, long mostWork, boolean overtime, Run run) {
+    private <A> void solveAnew(CoverNet net, CoverQuery<A> query, long mostWork, Run run) {
         boolean isInterface = query instanceof InterfaceQuery;
         if (!isInterface
                 && run.spentInVain == 0
-                && search(net, query, TRIFLING_WORK, false, run).isPresent()) {
+                && search(net, query, TRIFLING_WORK, run).isPresent()) {
             return;
         }
         Store store = resources.store();
@@ -90,19 +86,16 @@ final class CoverRuns {
         if (stored.isPresent()) {
             run.solved = new Solved<>(Cbor.read(stored.orElseThrow(), query.answerType()), true);
         } else if (!guessesSizes || isInterface || !largeShapes.has(net, query, mostWork)) {
-            search(net, query, mostWork, overtime, run).ifPresent(whole -> store.put(key, Cbor.write(whole)));
+            search(net, query, mostWork, run).ifPresent(whole -> store.put(key, Cbor.write(whole)));
         }
     }
 
-    private <A> Optional<A> search(CoverNet net, CoverQuery<A> query, long mostWork, boolean overtime, Run run) {
+    private <A> Optional<A> search(CoverNet net, CoverQuery<A> query, long mostWork, Run run) {
         Optional<A> answer = explore(net, mostWork, search -> {
-            if (overtime) {
- search.allowOvertime();
-}
             try {
                 return Optional.of(query.answer(search));
             } finally {
-                if (search.isOverBudget() && mostWork > TRIFLING_WORK) {
+                if (search.work() > mostWork && mostWork > TRIFLING_WORK) {
                     largeShapes.add(net, query, mostWork);
                 }
             }

@@ -7,8 +7,8 @@ enum Effort {
     /** Also the whole line on interfaces, with hulls. */
     LINE(300_000, 4_000_000, 0),
     /** Larger slices, with lemmas on what the rest of the line does for them. */
-    LEMMAS(3_000_000, 4_000_000, 0),
-    LARGE_LINE(3_000_000, 40_000_000, 0),
+    LEMMAS(1_000_000, 4_000_000, 0),
+    LARGE_LINE(4_000_000, 40_000_000, 0),
     /** Larger slices and lines, and the line without interfaces or hulls. */
     ALL(60_000_000, 1_500_000_000, 20_000_000);
 

@@ -31,7 +31,7 @@ final class InstantLoopSearch {
         StationGraph graph = cluster.graph;
         BitSet near = union(only(station), without(graph.withThoseReadBy(only(station)), graph.composite));
         BitSet far = union(near, without(readBySwitchesOf(station, cluster, followed), graph.composite));
-        long work = Effort.LEMMAS.sliceWork;
+        long work = Effort.LARGE_LINE.sliceWork;
         return Stream.of(
                         cluster.rungs.rung("", only(station), near, 1, work),
                         cluster.rungs.rung("", only(station), far, 1, work),

@@ -148,7 +148,7 @@ public final class Ladder implements Decider {
                 if (effort != Effort.LEMMAS) {
                     doAll(work);
                 }
-                paths.forEach(own -> work.addAll(own.provingApart()));
+                addInTurns(paths.stream().map(PathProofs::provingApart).toList(), work);
                 doAll(work);
             } while (!known.equals(winningEntries()) && !board.isDecided());
             safety.postUnenteredModes();
@@ -156,6 +156,12 @@ public final class Ladder implements Decider {
 
         void forgetExcesses() {
             clusters.forEach(ModeCluster::forgetExcesses);
+        }
+
+        /** The pieces of one cluster wait for the same lemmas, so those that run at once should be of different ones. */
+        private static void addInTurns(List<List<Runnable>> byCluster, List<Runnable> work) {
+            int turns = byCluster.stream().mapToInt(List::size).max().orElse(0);
+            IntStream.range(0, turns).forEach(turn -> byCluster.stream().filter(own -> turn < own.size()).forEach(own -> work.add(own.get(turn))));
         }
 
         private Map<PathGoal, BitSet> winningEntries() {

@@ -1,7 +1,6 @@
 package org.reachline.proof;
 
-import org.reachline.proof.cover.PathQuery;
-import static java.util.Objects.requireNonNull;
+import com.google.common.base.Stopwatch;
 
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
@@ -12,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +61,9 @@ final class ModeCluster {
     private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
     private final Map<List<BitSet>, List<Boundary>> narrowBoundaries = new ConcurrentHashMap<>();
     private final Reads faults;
-    private final Map<Optional<ProgressProofs.AllPaths>, Supplier<ProgressProofs>> progressProofs =
+    private final Map<Optional<ProgressProofs.AllPaths>, ProgressProofs> progressProofs =
             new ConcurrentHashMap<>();
-    private final AtomicReference<@Nullable Supplier<RunOutProofs>> runOutProofs = new AtomicReference<>();
+    private final Map<Effort, Supplier<RunOutProofs>> runOutProofs = new ConcurrentHashMap<>();
     private Lemmas reviewed = Lemmas.NONE;
     private final List<Excess> excesses = new CopyOnWriteArrayList<>();
 
@@ -121,12 +119,6 @@ final class ModeCluster {
                 .collect(Collectors.toSet());
     }
 
-    /** Whether no search of the line has been too large, as far as it has the deep buffers' interfaces. */
-    boolean lineFits() {
-        Rung first = rungs.commonLines(Effort.LINE).getFirst();
-        return !isTooLarge(PathQuery.class, first);
-    }
-
     boolean isWholeLine(Rung rung) {
         return rung.stations().equals(graph.stations);
     }
@@ -157,14 +149,15 @@ final class ModeCluster {
 
     /** Does the same with the first of some queries of one kind that fits. */
     <A> Optional<A> ask(Cover cover, Rung rung, List<? extends CoverQuery<A>> queries) {
-        boolean isFirstLine = rungs.commonLines(Effort.LINE).getFirst().equals(rung);
+        Class<?> kind = queries.getFirst().getClass();
+        Stopwatch watch = Stopwatch.createStarted();
         Optional<A> answer = queries.stream()
-                .flatMap(query -> runs.solve(cover.net(), query, rung.mostWork(), isFirstLine).stream())
+                .flatMap(query -> runs.solve(cover.net(), query, rung.mostWork()).stream())
                 .map(CoverRuns.Solved::answer)
                 .findFirst();
-        LOG.debug("modes {}, {}: {}", modes, rung, answer);
+        LOG.debug("modes {}, {} on {} in {} ms: {}", modes, kind.getSimpleName(), rung, watch.elapsed().toMillis(), answer);
         if (answer.isEmpty()) {
-            excesses.add(new Excess(queries.getFirst().getClass(), rung));
+            excesses.add(new Excess(kind, rung));
         }
         return answer;
     }
@@ -213,7 +206,7 @@ final class ModeCluster {
 
     private void forgetProgress() {
         progressProofs.clear();
-        runOutProofs.set(null);
+        runOutProofs.clear();
         reviewed = lemmas;
     }
 
@@ -221,17 +214,16 @@ final class ModeCluster {
         lemmas = lemmas.withInvariant(mode, invariant);
     }
 
-    /** Proves what comes on some path or on all, once for each kind of paths. */
-    ProgressProofs progressProofs(ProgressProofs.@Nullable AllPaths paths, TimeProofs time, Effort effort) {
-        return progressProofs
-                .computeIfAbsent(
-                        Optional.ofNullable(paths), _ -> Suppliers.memoize(() -> new ProgressProofs(this, time, paths, effort)))
-                .get();
+    /** Returns what is proved to come on some path or on all. */
+    ProgressProofs progressProofs(ProgressProofs.@Nullable AllPaths paths, TimeProofs time) {
+        return progressProofs.computeIfAbsent(Optional.ofNullable(paths), _ -> new ProgressProofs(this, time, paths));
     }
 
+    /** Proves it once for each effort. */
     RunOutProofs runOutProofs(TimeProofs time, Effort effort) {
-        runOutProofs.compareAndSet(null, Suppliers.memoize(() -> new RunOutProofs(this, time, declaredFairness(), effort)));
-        return requireNonNull(runOutProofs.get()).get();
+        return runOutProofs
+                .computeIfAbsent(effort, _ -> Suppliers.memoize(() -> new RunOutProofs(this, time, declaredFairness(), effort)))
+                .get();
     }
 
     private Fairness declaredFairness() {
@@ -297,7 +289,7 @@ final class ModeCluster {
         return runs.solve(
                         cover.net(),
                         new InterfaceQuery(MOST_PHASES, source.boundary.eventSignals(), source.boundary.quietInputs()),
-                        INTERFACE_WORK, false)
+                        INTERFACE_WORK)
                 .map(solved -> {
                     LOG.debug("modes {}, {}: {}", modes, source.boundary.station(), solved);
                     modes.stream()

@@ -176,7 +176,7 @@ final class PathProofs {
     private CoverBuilder newCover(Rung rung, Reads reads, boolean withExits) {
         CoverBuilder builder = cluster.newGame(rung, reads, time);
         if (effort.hasLemmas() && (!cluster.isWholeLine(rung) || !reads.equals(Reads.NOTHING))) {
-            cluster.progressProofs(null, time, effort).addSurePaths(builder, rung);
+            cluster.progressProofs(null, time).provedFor(reads.stations(cluster.line, cluster.modes), effort).addSurePaths(builder, rung);
             if (withExits && rung.stations().equals(cluster.graph.freezing)) {
                 cluster.runOutProofs(time, effort).addSurePaths(builder);
             }

@@ -44,19 +44,15 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
                     .forEach(goal -> attempts.add(
                             goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
         });
-        return Stream.concat(attempts.stream(), attemptsOnTheLine(cluster, effort))
-                .map(attempt -> new Attempt(attempt.goal, attempt.slice.forProgress(effort)))
-                .toList();
+        return attempts.stream().map(attempt -> new Attempt(attempt.goal, attempt.slice.forProgress(effort))).toList();
     }
 
-    /** A line that is small enough without its deep buffers' counts can show that their inputs come. Each buffer is then searched alone. */
-    private static Stream<Attempt> attemptsOnTheLine(ModeCluster cluster, Effort effort) {
-        Rung line = cluster.rungs.commonLines(Effort.LARGE_LINE).getFirst();
-        return cluster.graph.deep.stream()
-                .filter(_ -> effort == Effort.ALL || cluster.lineFits())
-                .boxed()
-                .flatMap(station -> cluster.boundaries.get(station).inputs().stream()
-                        .map(input -> new Attempt(new ProgressGoal(station, input, LineCondition.constant(false)), line)));
+    /** A line that is small enough without its deep buffers' counts can show that the inputs of one come. That buffer is then searched alone. */
+    static List<Attempt> attemptsOnTheLine(int buffer, ModeCluster cluster, Effort effort) {
+        Rung line = cluster.rungs.commonLines(effort).getFirst();
+        return cluster.boundaries.get(buffer).inputs().stream()
+                .map(input -> new Attempt(new ProgressGoal(buffer, input, LineCondition.constant(false)), line))
+                .toList();
     }
 
     /** Returns what a station is sure to do, although its interface cannot show that, if it hides a count, a choice or a timer. */

@@ -1,11 +1,15 @@
 package org.reachline.proof;
 
+import com.google.common.collect.ImmutableMap;
+import java.util.function.Supplier;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.LinkedHashSet;
 import java.util.BitSet;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,14 +32,25 @@ import org.reachline.proof.line.Reads;
 /**
  * Proves when the {@link ProgressGoal}s of a cluster come: that a full buffer gets room again, or that a lock is given back. A slice then need
  * not have the rest of the line to make progress. Each goal is proved on a few stations, with the lemmas so far for all that those wait for. So
- * progress spreads along the line, and no lemma rests on itself. Immutable once built.
+ * progress spreads along the line, and no lemma rests on itself. Thread-safe.
  */
 final class ProgressProofs {
 
     private final ModeCluster cluster;
     private final TimeProofs time;
     private final @Nullable AllPaths paths;
-    private final Map<Attempt, ProgressLemma> lemmas = new LinkedHashMap<>();
+    private final ReentrantLock proving = new ReentrantLock();
+
+    /** The lock guards these two. The second has the lemmas that each attempt was last given. */
+    private final Set<Attempt> attempts = new LinkedHashSet<>();
+
+    private final Map<Attempt, List<ProgressLemma>> tried = new HashMap<>();
+
+    /** Each new lemma replaces the map. */
+    private volatile Map<Attempt, ProgressLemma> lemmas = Map.of();
+
+    /** Each effort, and each effort with a buffer, whose attempts have been made. */
+    private final Set<List<?>> done = ConcurrentHashMap.newKeySet();
 
     /**
      * The paths that keep some lines, take only some switches, and let time diverge.
@@ -45,22 +60,47 @@ final class ProgressProofs {
     record AllPaths(Fairness fairness, Set<LineSwitch> switches, boolean acrossRestarts) {}
 
     /** @param paths those on each of which a goal must come, or null if it is enough that some path by steps has it */
-    ProgressProofs(ModeCluster cluster, TimeProofs time, @Nullable AllPaths paths, Effort effort) {
+    ProgressProofs(ModeCluster cluster, TimeProofs time, @Nullable AllPaths paths) {
         this.cluster = cluster;
         this.time = time;
         this.paths = paths;
-        List<Attempt> attempts = ProgressGoal.attemptsIn(cluster, effort);
-        Map<Attempt, List<ProgressLemma>> tried = new HashMap<>();
+    }
+
+    /** Proves all that an effort allows for a question about some stations, and returns itself. */
+    ProgressProofs provedFor(BitSet stations, Effort effort) {
+        proveOnce(List.of(effort == Effort.ALL), () -> ProgressGoal.attemptsIn(cluster, effort));
+        if (effort != Effort.LEMMAS) {
+            StationGraph.both(stations, cluster.graph.deep).stream()
+                    .forEach(buffer -> proveOnce(List.of(effort, buffer), () -> ProgressGoal.attemptsOnTheLine(buffer, cluster, effort)));
+        }
+        return this;
+    }
+
+    private void proveOnce(List<?> key, Supplier<List<Attempt>> further) {
+        if (!done.contains(key)) {
+            proving.lock();
+            try {
+                attempts.addAll(further.get());
+                proveInRounds();
+                done.add(key);
+            } finally {
+                proving.unlock();
+            }
+        }
+    }
+
+    private void proveInRounds() {
+        List<Attempt> inOrder = List.copyOf(attempts);
         boolean gaining = true;
         for (int round = 0; gaining && round <= 2 * cluster.graph.stations.cardinality(); round++) {
             gaining = false;
-            for (Attempt attempt : round % 2 == 0 ? attempts : attempts.reversed()) {
+            for (Attempt attempt : round % 2 == 0 ? inOrder : inOrder.reversed()) {
                 List<ProgressLemma> given = lemmasFor(attempt.slice()).stream()
                         .filter(lemma -> !lemma.goal().equals(attempt.goal()))
                         .toList();
                 if (!isTotal(lemmas.get(attempt)) && !given.equals(tried.put(attempt, given))) {
                     Optional<ProgressLemma> found = prove(attempt, given).filter(lemma -> isNews(attempt, lemma));
-                    found.ifPresent(lemma -> lemmas.put(attempt, lemma));
+                    found.ifPresent(lemma -> lemmas = ImmutableMap.<Attempt, ProgressLemma>builder().putAll(lemmas).put(attempt, lemma).buildKeepingLast());
                     gaining |= found.isPresent();
                 }
             }

@@ -47,7 +47,7 @@ final class RunOutProofs {
         this.effort = effort;
         this.cluster = cluster;
         policy = RunOutPolicy.of(cluster, declared);
-        inputs = new ProgressProofs(cluster, time, new ProgressProofs.AllPaths(policy.fairness(), Set.of(), false), effort);
+        
         List<LineSwitch> switches = cluster.modes.stream()
                 .filter(mode -> time.rulesOutInstantLoops(
                         cluster, List.of(mode), _ -> false, policy.fairness().rare()))
@@ -55,6 +55,8 @@ final class RunOutProofs {
                 .toList();
         Set<LineCondition.Part> parts = new LinkedHashSet<>();
         switches.forEach(change -> change.guard().forEachPart(parts::add));
+        inputs = cluster.progressProofs(new ProgressProofs.AllPaths(policy.fairness(), Set.of(), false), time)
+                .provedFor(StationGraph.union(parts.stream().map(LineCondition.Part::stations).toArray(BitSet[]::new)), effort);
         for (long before = -1; before != ceasedCount(); ) {
             before = ceasedCount();
             cluster.graph.stations.stream()

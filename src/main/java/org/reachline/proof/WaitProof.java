@@ -176,7 +176,7 @@ final class WaitProof {
         CoverBuilder builder = cluster.newCover(rung, FairLines.addTo(reads, family.fairness()));
         PathFormula.FairSignals lines = FairLines.signalsIn(builder, family.fairness());
         if (effort.hasLemmas() && !cluster.isWholeLine(rung)) {
-            lines = cluster.progressProofs(pathsOfWaits(), time, effort).withLemmas(lines, builder, rung);
+            lines = cluster.progressProofs(pathsOfWaits(), time).provedFor(reads.stations(line, cluster.modes), effort).withLemmas(lines, builder, rung);
         }
         PathFormula formula = new PathFormula.WaitsEnd(sidesIn(builder, left), lines);
         Cover cover = builder.build();

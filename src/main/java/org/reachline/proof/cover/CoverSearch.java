@@ -25,9 +25,6 @@ public final class CoverSearch {
     /** A search with a smaller budget is not worth a look for swaps. */
     private static final long WORK_FOR_SYMMETRY = 1_000_000;
 
-    private static final int OVERTIME = 10;
-    private static final int MARKINGS_PER_PENDING = 8;
-
     private final CoverNet net;
     private final MemoryAccount memory;
     private final long mostWork;
@@ -45,7 +42,6 @@ public final class CoverSearch {
 
     private @Nullable CoverGraph graph;
     private long work;
-    private boolean overtime;
 
     /** @param mostWork counts the moves from zones, each of which takes some tenths of a microsecond */
     public CoverSearch(CoverNet net, MemoryAccount memory, long mostWork) {
@@ -75,19 +71,9 @@ public final class CoverSearch {
     void spend(long more) {
         work += more;
         Interruption.poll();
-        if (isOverBudget()) {
+        if (work() > mostWork) {
             throw tooLarge();
         }
-    }
-
-    /** Lets it spend many times its budget once it is narrow: while few of its markings wait their turn, it is mostly near its end. */
-    public void allowOvertime() {
-        overtime = true;
-    }
-
-    public boolean isOverBudget() {
-        boolean narrow = overtime && pending.size() * MARKINGS_PER_PENDING < markings();
-        return work() > (narrow ? OVERTIME * mostWork : mostWork);
     }
 
     MemoryAccount memory() {

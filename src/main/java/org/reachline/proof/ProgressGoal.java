@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.proof.line.ModeOfLine;
 import static org.reachline.proof.StationGraph.only;
 import static org.reachline.proof.StationGraph.union;
 
@@ -70,14 +71,14 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
                         .map(event -> new ProgressGoal(station, event, LineCondition.constant(false))));
     }
 
-    /** Each slice has one sender, with what its steps read, or with all that it reads. */
+    /** Each slice has one sender, with what its steps read and what forces them, or with all that it reads. */
     private void addSlicesOfSenders(ModeCluster cluster, Set<Attempt> attempts) {
         Map<Integer, BitSet> readBySteps = new TreeMap<>();
         for (int mode : cluster.modes) {
             for (int step : steps.transitions().get(mode)) {
                 readBySteps
                         .computeIfAbsent(cluster.line.mode(mode).stationOf()[step], StationGraph::only)
-                        .or(cluster.line.mode(mode).guards().get(step).readStations());
+                        .or(stationsBehind(step, cluster.line.mode(mode)));
             }
         }
         readBySteps.forEach((sender, read) -> {
@@ -87,6 +88,14 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
                 attempts.add(on(cluster, new BitSet(), wide));
             }
         });
+    }
+
+    private static BitSet stationsBehind(int step, ModeOfLine mode) {
+        BitSet stations = mode.guards().get(step).readStations();
+        mode.net().transitions().get(step).triggers().stream()
+                .filter(drivers -> drivers.size() == 1)
+                .forEach(drivers -> stations.set(mode.stationOf()[drivers.getFirst()]));
+        return stations;
     }
 
     private Attempt on(ModeCluster cluster, BitSet exact, BitSet others) {

@@ -118,8 +118,11 @@ final class ProgressProofs {
                 : !known.region().equals(lemma.region());
     }
 
-    private List<ProgressLemma> lemmasFor(Rung rung) {
-        return lemmas.values().stream().filter(lemma -> lemma.helps(rung)).toList();
+    List<ProgressLemma> all() {
+ return List.copyOf(lemmas.values());
+}
+
+    private List<ProgressLemma> lemmasFor(Rung rung) { return all().stream().filter(lemma -> lemma.helps(rung)).toList();
     }
 
     private Optional<ProgressLemma> prove(Attempt attempt, List<ProgressLemma> given) {

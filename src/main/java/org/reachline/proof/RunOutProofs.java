@@ -41,7 +41,8 @@ final class RunOutProofs {
     /** For an event, the modes in which it comes only finitely often. */
     private final Map<Fires, BitSet> ceasing = new HashMap<>();
 
-    private final List<LineSwitch> opening;
+    /** The switches that some path opens. */
+    final List<LineSwitch> opening;
 
     RunOutProofs(ModeCluster cluster, TimeProofs time, Fairness declared, Effort effort) {
         this.effort = effort;

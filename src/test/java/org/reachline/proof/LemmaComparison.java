@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.platform.commons.support.ReflectionSupport;
 import org.reachline.decide.Board;
 import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Resources;
@@ -31,8 +28,13 @@ import org.reachline.walk.WalkNets;
  * needs it. All modes form one cluster.
  */
 final class LemmaComparison {
+    private final Effort effort;
     /** The kinds of the lemmas that said something of a reachable state. */
     final Multiset<String> checked = TreeMultiset.create();
+
+    LemmaComparison(Effort effort) {
+        this.effort = effort;
+    }
 
     void compare(ParsedModel parsed, String title) {
         StationLine line = new StationLine(parsed.model());
@@ -41,7 +43,7 @@ final class LemmaComparison {
         TimeProofs time = new TimeProofs(board, line);
         time.prove(cluster);
         ListedPaths paths = new ListedPaths(parsed, line);
-        for (ProgressLemma lemma : lemmasOf(cluster.progressProofs(null, time))) {
+        for (ProgressLemma lemma : lemmasOf(cluster, null, time)) {
             Set<State> reaching = paths.reaching(
                     paths.where(lemma.goal().state()), lemma.goal().steps(), lemma.operators());
             check("some path", lemma, reaching::contains, paths, title);
@@ -62,18 +64,18 @@ final class LemmaComparison {
                                 .toList()),
                         false),
                 new AllPaths(policy.fairness(), Set.of(), false))) {
-            for (ProgressLemma lemma : lemmasOf(cluster.progressProofs(all, time))) {
+            for (ProgressLemma lemma : lemmasOf(cluster, all, time)) {
                 Set<State> avoiding = paths.avoiding(lemma.goal(), all);
                 check("all paths", lemma, state -> !avoiding.contains(state), paths, all + ", " + title);
             }
         }
-        for (Object opening : (List<?>) fieldOf(cluster.runOutProofs(time), "opening")) {
-            checkOpens((LineSwitch) opening, policy, line, paths, title);
+        for (LineSwitch opening : cluster.runOutProofs(time, effort).opening) {
+            checkOpens(opening, policy, line, paths, title);
         }
     }
 
     /** Proves the assumptions, the invariants and the bounds, as the ladder does before it needs the lemmas. */
-    private static ModeCluster clusterOf(Board board, StationLine line) {
+    static ModeCluster clusterOf(Board board, StationLine line) {
         List<Boundary> boundaries = Boundaries.of(line);
         CoverRuns runs = new CoverRuns(Resources.of(1, 1 << 28));
         Supplier<WalkNets> nets = () -> new WalkNets(line.model());
@@ -89,19 +91,8 @@ final class LemmaComparison {
         return cluster;
     }
 
-    private static List<ProgressLemma> lemmasOf(ProgressProofs proofs) {
-        Collection<?> lemmas = ((Map<?, ?>) fieldOf(proofs, "lemmas")).values();
-        return lemmas.stream().map(ProgressLemma.class::cast).toList();
-    }
-
-    /** The product hands its lemmas only to covers. */
-    private static Object fieldOf(Object proofs, String name) {
-        try {
-            return ReflectionSupport.tryToReadFieldValue(proofs.getClass().getDeclaredField(name), proofs)
-                    .get();
-        } catch (Exception renamed) {
-            throw new IllegalStateException(renamed);
-        }
+    private List<ProgressLemma> lemmasOf(ModeCluster cluster, AllPaths paths, TimeProofs time) {
+        return cluster.progressProofs(paths, time).provedFor(cluster.graph.stations, effort).all();
     }
 
     private void check(String kind, ProgressLemma lemma, Predicate<State> isRight, ListedPaths paths, String title) {

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -193,7 +194,7 @@ class ProgressLemmasTest {
     void aFlawLeavesEachLemmaTrueAndItsClaimUnproved(Flaw flaw) {
         ParsedModel parsed = parse(flaw.text());
 
-        new LemmaComparison().compare(parsed, flaw.what);
+        new LemmaComparison(Effort.LARGE_LINE).compare(parsed, flaw.what);
         assertFalseAndUnproved(parsed);
     }
 
@@ -242,9 +243,9 @@ class ProgressLemmasTest {
                 """.formatted(steps)));
     }
 
-    @Test
-    void onRandomLinesEachLemmaHoldsInEachStateOfItsRegion() {
-        LemmaComparison lemmas = new LemmaComparison();
+    @ParameterizedTest
+    @EnumSource(names = {"LARGE_LINE", "ALL"})
+    void onRandomLinesEachLemmaHoldsInEachStateOfItsRegion(Effort effort) { LemmaComparison lemmas = new LemmaComparison(effort);
         long first = Long.getLong("reachline.firstSeed", 1);
         for (long seed = first; seed < first + Integer.getInteger("reachline.seeds", 21); seed++) {
             String text = RandomBufferedLines.text(seed);

@@ -144,12 +144,10 @@ public final class Ladder implements Decider {
                         .map(cluster -> new PathProofs(cluster, goals, time, effort))
                         .toList();
                 paths.forEach(own -> work.add(own::proveTogether));
-                // The pass with lemmas has no new search of the line to wait for.
-                if (effort != Effort.LEMMAS) {
-                    doAll(work);
-                }
-                addInTurns(paths.stream().map(PathProofs::provingApart).toList(), work);
-                doAll(work);
+                // A small line answers all goals for less than their slices cost. A large one may be too large.
+                if (!effort.hasLemmas()) { doAll(work); }
+                addInTurns(paths.stream().map(PathProofs::provingOnSlices).toList(), work); doAll(work);
+                addInTurns(paths.stream().map(PathProofs::provingOnLines).toList(), work); doAll(work);
             } while (!known.equals(winningEntries()) && !board.isDecided());
             safety.postUnenteredModes();
         }

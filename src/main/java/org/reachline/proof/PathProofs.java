@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.function.Function;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -51,37 +52,46 @@ final class PathProofs {
     }
 
     /** Returns pieces of work that can be done at once, for the goals that are still wanted. */
-    List<Runnable> provingApart() {
-        List<PathGoal> formulas = goals.keySet().stream()
-                .filter(goal -> goal.hasFormula() && isWanted(goal))
-                .toList();
-        List<PathGoal> builtIn =
-                goals.keySet().stream().filter(goal -> !goal.hasFormula()).toList();
+    List<Runnable> provingOnSlices() {
+        List<PathGoal> formulas = wantedFormulas();
         if (effort == Effort.SLICES) {
             return List.of(() -> {
-                formulas.forEach(goal -> attemptOnOwnRungs(goal, 2));
+                formulas.forEach(goal -> attemptOn(goal, own -> cluster.rungs.slices(own, effort).stream().limit(2).toList()));
                 // The line's search answers these too, if it is needed at all.
                 if (formulas.stream().noneMatch(this::isWanted)) {
-                    attemptOnEachStation(builtIn);
+                    attemptOnEachStation(builtIn());
                 }
             });
         }
         List<Runnable> work = new ArrayList<>();
-        formulas.forEach(goal -> work.add(() -> attemptOnOwnRungs(goal, Integer.MAX_VALUE)));
-        work.add(() -> {
-            attemptOnEachStation(builtIn);
-            cluster.rungs.lines(new BitSet(), effort).stream()
-                    .skip(cluster.rungs.commonLines(effort).size())
-                    .forEach(line -> attempt(line, builtIn, Reads.NOTHING));
-        });
+        formulas.forEach(goal -> work.add(() -> attemptOn(goal, own -> cluster.rungs.slices(own, effort))));
+        work.add(() -> attemptOnEachStation(builtIn()));
         return work;
     }
 
-    private void attemptOnOwnRungs(PathGoal goal, int mostRungs) {
+    /** Does the same for the searches of the line that serve only some goals. */
+    List<Runnable> provingOnLines() {
+        List<Runnable> work = new ArrayList<>();
+        wantedFormulas().forEach(goal -> work.add(() -> attemptOn(goal, own -> cluster.rungs.lines(own, effort))));
+        work.add(() -> cluster.rungs.lines(new BitSet(), effort).stream()
+                .skip(cluster.rungs.commonLines(effort).size())
+                .forEach(line -> attempt(line, builtIn(), Reads.NOTHING)));
+        return work;
+    }
+
+    private List<PathGoal> wantedFormulas() {
+        return goals.keySet().stream().filter(goal -> goal.hasFormula() && isWanted(goal)).toList();
+    }
+
+    private List<PathGoal> builtIn() {
+        return goals.keySet().stream().filter(goal -> !goal.hasFormula()).toList();
+    }
+
+    /** @param rungs gives them for the stations that the goal reads */
+    private void attemptOn(PathGoal goal, Function<BitSet, List<Rung>> rungs) {
         if (isWanted(goal)) {
             Reads reads = ClaimForms.readsOf(List.of(goal.formula), cluster.line, cluster.modes);
-            cluster.rungs.all(reads.stations(cluster.line, cluster.modes), effort).stream()
-                    .limit(mostRungs)
+            rungs.apply(reads.stations(cluster.line, cluster.modes))
                     .forEach(rung -> attempt(rung, List.of(goal), FairLines.addTo(reads, goal.scope.fairness())));
         }
     }

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.proof.cover.CoverTransition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -35,7 +36,7 @@ class InterfaceDetailTest {
             module Lock { input condition wants[1..3]  input event done[1..3]  output event got[k in 1..3] = give[k]  place free = 1, held[1..3]
               transition give[k in 1..3] : free -> held[k] when wants[k]  transition back[k in 1..3] : held[k] -> free on done[k] }
             mode Boiler = Main, Standby(HEAT = 10)
-            configuration C[Boiler] { instance pump : Lock  instance steam : Lock  instance r[1..3] : Reactor  instance lamp[1..3] : Lamp
+            configuration C[Boiler] { instance pump : Lock  instance steam : Lock  instance r[1..3] : Reactor
               for k in 1..3 { connect r[k].wants_pump -> pump.wants[k]  connect r[k].pump_done -> pump.done[k]  connect pump.got[k] -> r[k].pumped
                 connect r[k].wants_steam -> steam.wants[k]  connect r[k].steam_done -> steam.done[k]  connect steam.got[k] -> r[k].heated } }
             switch change : Main <-> Standby keep all restarting changed clocks
@@ -107,15 +108,10 @@ class InterfaceDetailTest {
 
     @Test
     void aSwitchThatRestartsATimerDoesNotHideHowLongAStationStaysAway() {
-        ParsedModel parsed = parse(REACTORS.formatted(4));
-        Board board = new Board(new ModelQuestions(parsed));
-        StationLine line = new StationLine(parsed.model());
-        ModeCluster cluster = LemmaComparison.clusterOf(board, line);
-
-        new WaitProof(board, cluster, WaitFamily.allOpen(board).getFirst()).prove(Effort.LEMMAS, new TimeProofs(board, line));
-
-        assertThat(LadderRuns.proofOf(board, "claim"))
-                .contains(new Ruling.Passed("its station and the neighbours", 4L, null));
+        assertThat(coverOf(REACTORS.formatted(4), 0, 2).modes().getFirst().transitions())
+                .flatMap(CoverTransition::takes)
+                .anyMatch(take -> take.earliest() == 10);
+        assertThat(new ProofComparison().outcomeOf("claim", REACTORS.formatted(4))).isEqualTo(Outcome.PROVED);
         assertThat(new ProofComparison().outcomeOf("claim", REACTORS.formatted(3))).isEqualTo(Outcome.FALSE);
     }
 

@@ -143,10 +143,12 @@ public final class Ladder implements Decider {
                 List<PathProofs> paths = clusters.stream()
                         .map(cluster -> new PathProofs(cluster, goals, time, effort))
                         .toList();
-                paths.forEach(own -> work.add(own::proveTogether));
-                // A small line answers all goals for less than their slices cost. A large one may be too large.
+                if (effort != Effort.ALL) { paths.forEach(own -> work.add(own::proveTogether)); }
+                // A small line answers all goals for less than their slices cost. A large one may be too large, and the largest mostly is.
                 if (!effort.hasLemmas()) { doAll(work); }
-                addInTurns(paths.stream().map(PathProofs::provingOnSlices).toList(), work); doAll(work);
+                addInTurns(paths.stream().map(PathProofs::provingOnSlices).toList(), work);
+                if (effort == Effort.ALL) { paths.forEach(own -> work.add(own::proveTogether)); }
+                doAll(work);
                 addInTurns(paths.stream().map(PathProofs::provingOnLines).toList(), work); doAll(work);
             } while (!known.equals(winningEntries()) && !board.isDecided());
             safety.postUnenteredModes();

@@ -144,17 +144,9 @@ final class ModeCluster {
 
     /** Returns nothing if the search passes the rung's budget. */
     <A> Optional<A> ask(Cover cover, CoverQuery<A> query, Rung rung) {
-        return ask(cover, rung, List.of(query));
-    }
-
-    /** Does the same with the first of some queries of one kind that fits. */
-    <A> Optional<A> ask(Cover cover, Rung rung, List<? extends CoverQuery<A>> queries) {
-        Class<?> kind = queries.getFirst().getClass();
+        Class<?> kind = query.getClass();
         Stopwatch watch = Stopwatch.createStarted();
-        Optional<A> answer = queries.stream()
-                .flatMap(query -> runs.solve(cover.net(), query, rung.mostWork()).stream())
-                .map(CoverRuns.Solved::answer)
-                .findFirst();
+        Optional<A> answer = runs.solve(cover.net(), query, rung.mostWork()).map(CoverRuns.Solved::answer);
         LOG.debug("modes {}, {} on {} in {} ms: {}", modes, kind.getSimpleName(), rung, watch.elapsed().toMillis(), answer);
         if (answer.isEmpty()) {
             excesses.add(new Excess(kind, rung));

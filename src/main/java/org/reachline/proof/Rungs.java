@@ -41,7 +41,7 @@ final class Rungs {
         return slices(both(own, graph.composite).cardinality() > 1 ? without(own, graph.composite) : own, own, effort);
     }
 
-    /** In the later passes, a slice comes first with interfaces for its buffers, and at last without any. */
+    /** In the later passes, a slice comes first with interfaces for its buffers, then with the exact copies of its station, and at last without any interface. */
     List<Rung> slices(BitSet exact, BitSet own, Effort effort) {
         List<BitSet> slices = stationsOfSlices(own, effort);
         Set<Rung> rungs = new LinkedHashSet<>();
@@ -51,7 +51,8 @@ final class Rungs {
         }
         slices.forEach(slice -> addSlice(union(exact, graph.counting), slice, own, effort, rungs));
         if (effort.hasLemmas()) {
-            slices.forEach(slice -> addSlice(union(exact, graph.composite), slice, own, effort, rungs));
+            slices.forEach(slice -> addSlice(union(exact, graph.copiesOf(exact)), slice, own, effort, rungs));
+ slices.forEach(slice -> addSlice(union(exact, graph.composite), slice, own, effort, rungs));
         }
         return List.copyOf(rungs);
     }

@@ -67,7 +67,7 @@ record SafetyDuty(int mode, Subject subject) {
             return receivers.isEmpty() ? reads().stations(line, modes) : receivers;
         }
 
-        /** What a buffer has left must last for all that is on its way. Senders may stop at a mark, or else each station may hold a part. */
+        /** Senders stop at a mark, and the room below it must hold what is then on its way. So each level up to the mark counts. */
         @Override
         public Reads levels(ModeCluster cluster) {
             Set<LineCondition> levels = new LinkedHashSet<>();
@@ -76,20 +76,20 @@ record SafetyDuty(int mode, Subject subject) {
                 taking.transitions().get(mode).stream()
                         .filter(index -> cluster.graph.counting.get(own.stationOf()[index]))
                         .flatMap(index -> own.net().transitions().get(index).takes().stream())
-                        .forEach(take -> IntStream.range(take.weight() + 1, markOf(take, own, cluster))
+                        .forEach(take -> IntStream.range(take.weight() + 1, markOf(take, own))
                                 .mapToObj(level -> new Transition.Test(take.place(), level, true).formula())
                                 .forEach(level -> levels.add(cluster.line.condition(mode, level))));
             }
             return new Reads(List.copyOf(levels), List.of());
         }
 
-        private static int markOf(Transition.Take take, ModeOfLine mode, ModeCluster cluster) {
+        private static int markOf(Transition.Take take, ModeOfLine mode) {
             return mode.net().transitions().stream()
                     .flatMap(Transition::tests)
                     .filter(test -> test.place() == take.place() && test.threshold() <= take.weight() + MOST_LEVELS)
                     .mapToInt(Transition.Test::threshold)
                     .max()
-                    .orElse(take.weight() + Math.min(MOST_LEVELS, cluster.graph.stations.cardinality()));
+                    .orElse(0);
         }
     }
 }

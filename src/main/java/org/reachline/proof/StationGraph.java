@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.proof.line.Station;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -33,7 +34,10 @@ final class StationGraph {
 
     private final List<BitSet> drivers;
 
+    private final List<Station> all;
+
     StationGraph(StationLine line, List<Integer> modes) {
+        all = line.stations();
         reads = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         drivers = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         modes.stream().map(line::mode).forEach(this::add);
@@ -68,6 +72,15 @@ final class StationGraph {
                     .flatMap(List::stream)
                     .forEach(driver -> drivers.get(station).set(mode.stationOf()[driver]));
         }
+    }
+
+    /** Returns the composite stations that have as many places as one of some. Those compete with it. */
+    BitSet copiesOf(BitSet some) {
+        BitSet copies = new BitSet();
+        composite.stream()
+                .filter(other -> both(some, composite).stream().anyMatch(own -> all.get(own).placeCount() == all.get(other).placeCount()))
+                .forEach(copies::set);
+        return copies;
     }
 
     BitSet withThoseReadBy(BitSet some) {

@@ -88,14 +88,21 @@ final class WaitProof {
         }
         for (Rung rung : rungs) {
             int zones = Math.max(ZONES_INSIDE, MORE_ZONES * rung.mostZones());
-            bound(rung, zones, false);
-            bound(rung, zones, true);
+            if (beginsWithHulls(rung)) {
+                bound(rung, 1, false);
+            }
+            bound(rung, zones, false); bound(rung, zones, true);
             // The later rungs keep many zones outside the waits too, which a large line cannot afford.
             if (effort == Effort.ALL && rung.mostZones() == 1 && cluster.isWholeLine(rung)) {
                 bound(rung, MORE_ZONES * zones, false);
             }
         }
         rungs.forEach(rung -> proveEnding(rung, effort, time));
+    }
+
+    /** On a large line, one hull within the wait costs a third, for a looser bound. */
+    private static boolean beginsWithHulls(Rung rung) {
+        return rung.mostZones() == 1 && rung.mostWork() >= Effort.LARGE_LINE.lineWork;
     }
 
     private Claim.LeadsTo claimOf(int property) {
@@ -111,27 +118,20 @@ final class WaitProof {
     /** Each round settles some of the properties, by a proof or by a real run that breaks it. */
     private void bound(Rung rung, int zonesInside, boolean lower) {
         IntPredicate lacks = lower ? this::lacksShortest : this::lacksEnd;
-        List<Integer> left = open(lacks);
-        for (int before = -1; !left.isEmpty() && left.size() != before && cluster.mayFit(WaitQuery.class, rung); ) {
+        // If the zones of one wait are too many, the hulls of another may still fit.
+        Rung charged = beginsWithHulls(rung) && zonesInside > 1 ? rung.withZones(zonesInside) : rung;
+        List<Integer> left = open(lacks); for (int before = -1; !left.isEmpty() && left.size() != before && cluster.mayFit(WaitQuery.class, charged); ) {
             before = left.size();
             List<Integer> judged = left;
             Function<CoverBuilder, WaitQuery> query = builder -> new WaitQuery(
                     sidesIn(builder, judged), lower, loosestLimit(judged, lower), rung.mostZones(), zonesInside);
             CoverBuilder builder = cluster.newCover(rung, reads);
             WaitQuery posed = query.apply(builder);
-            Cover cover = builder.build();
-            // One hull within the wait gives a looser bound, for much less.
-            cluster.ask(
-                            cover,
-                            rung,
-                            rung.mostZones() == 1 && rung.mostWork() > Effort.LINE.lineWork
-                                    ? List.of(posed, posed.withHullsInside())
-                                    : List.of(posed))
-                    .ifPresent(bound -> {
+            cluster.ask(builder.build(), posed, charged).ifPresent(bound -> {
                         if (bound.proved()) {
                             judged.forEach(index -> note(index, bound.time(), lower, rung));
                             post();
-                        } else if (cluster.canGuideRuns(rung) && sought.add(List.of(judged, lower))) {
+                        } else if (zonesInside > 1 && cluster.canGuideRuns(rung) && sought.add(List.of(judged, lower))) {
                             cluster.refuter.seek(
                                     cluster, rung, reads, other -> Functions.constant(query.apply(other))::apply);
                         }

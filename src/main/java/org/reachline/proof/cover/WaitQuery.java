@@ -35,10 +35,6 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
         return new TimeBound(watch.isProved(), watch.time);
     }
 
-    public WaitQuery withHullsInside() {
-        return new WaitQuery(sides, shortest, limit, zonesOutside, 1);
-    }
-
     @Override
     public int mostZones() {
         return zonesOutside * zonesInside;

@@ -22,6 +22,8 @@ import org.reachline.proof.cover.Logic;
  * cross it, whether it can take each of those, and where it waits for others or for an operator. Use once.
  */
 public final class Boundaries {
+    private static final int MOST_PARTS_AWAY = 32;
+
     private final StationLine line;
     private final BitSet inside;
     private final List<Set<Formula>> observables = new ArrayList<>();
@@ -80,6 +82,7 @@ public final class Boundaries {
         ports.forEach((station, own) -> own.forEach((input, triggers) -> {
             if (!isQuiet(input)) {
                 observeReadiness(triggers);
+                observePartsAway(triggers.getFirst());
             }
             if (inside.get(station) || watched.get(station) || triggers.stream().anyMatch(passedOn::contains)) {
                 sent.add(input);
@@ -174,6 +177,24 @@ public final class Boundaries {
                 observables.get(part.stations().nextSetBit(0)).add(Boundary.positive(part.formula()));
             }
         });
+    }
+
+    /**
+     * A store that gets back what it has given counts the parts that are away. Each other station holds about one, so an interface that knows that
+     * number has few values of it, and rules out all markings that disagree.
+     */
+    private void observePartsAway(Trigger trigger) {
+        ModeOfLine first = line.modes().stream().filter(mode -> mode.stations().get(trigger.station)).findFirst().orElseThrow();
+        if (line.isCounting(line.stations().get(trigger.station))) {
+            List<Transition> all = first.net().transitions();
+            all.get(first.transitionsOf().get(trigger.station).get(trigger.position)).takes().stream()
+                    .map(Transition.Take::place)
+                    .filter(place -> first.net().places().get(place).tokens() == 0)
+                    .filter(place -> all.stream().flatMap(Transition::tests).noneMatch(test -> test.place() == place))
+                    .forEach(place -> IntStream.rangeClosed(2, Math.min(MOST_PARTS_AWAY, line.stations().size()))
+                            .mapToObj(level -> new Transition.Test(first.linePlaces()[place], level, true).formula())
+                            .forEach(observables.get(trigger.station)::add));
+        }
     }
 
     /** Takes the triggers that one input has. */

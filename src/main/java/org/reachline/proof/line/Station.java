@@ -16,7 +16,7 @@ public record Station(int index, List<String> instances, int firstPlace, int end
         return places;
     }
 
-    int placeCount() {
+    public int placeCount() {
         return endPlace - firstPlace;
     }
 }

@@ -3,6 +3,7 @@ package org.reachline.model;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -46,6 +47,15 @@ public record Transition(
     /** Whether the line fires it by itself, once it is feasible: it is spontaneous, and not {@code anytime}. */
     public boolean fallsDue() {
         return spontaneous() && !anytime;
+    }
+
+    /** Whether no path has to fire it: it is never due, or one of some rivals falls due whenever it does, as a retry's success does. */
+    public boolean canBeAvoidedBy(Stream<Transition> rivals) {
+        return anytime
+                || (fallsDue()
+                        && rivals.anyMatch(rival -> rival.fallsDue()
+                                && Set.copyOf(rival.takes).equals(Set.copyOf(takes))
+                                && guard.containsAll(rival.guard)));
     }
 
     /** Returns sets of drivers of which a step must contain one each: names joined by {@code or} form one set. */

@@ -19,7 +19,7 @@ import org.reachline.proof.cover.CoverQuery;
  */
 final class CoverKeys {
     /** Raise the version when a search may give another answer for the same cover and query. */
-    private static final String KIND = "cover 2\n";
+    private static final String KIND = "cover 3\n";
 
     private static final ClassValue<List<Method>> ACCESSORS = new ClassValue<>() {
         @Override

@@ -33,7 +33,6 @@ final class CoverRuns {
 
     private final LargeShapes largeShapes;
     private volatile boolean guessesSizes = true;
-    
 
     /** @param fromStore whether an earlier check has found it */
     record Solved<A>(A answer, boolean fromStore) {}
@@ -55,7 +54,9 @@ final class CoverRuns {
     }
 
     /** Has each search made from now on, however others of its shape have fared. */
-    void stopGuessingSizes() { guessesSizes = false; }
+    void stopGuessingSizes() {
+        guessesSizes = false;
+    }
 
     /** Returns nothing if the budget or the memory is too small. */
     <A> Optional<Solved<A>> solve(CoverNet net, CoverQuery<A> query, long mostWork) {

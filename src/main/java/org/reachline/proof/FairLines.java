@@ -1,7 +1,6 @@
 package org.reachline.proof;
 
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula.Fires;
@@ -25,24 +24,17 @@ final class FairLines {
         return new FairSignals(signalsOf(lines.fair(), builder), signalsOf(lines.rare(), builder), List.of());
     }
 
-    /** Whether each transition of a rare line starts steps, and never has to: it is never due, or another that is not rare can fire whenever it can. */
+    /** Whether each transition of a rare line starts steps, and never has to. */
     static boolean isAvoidable(Fires rare, Fairness lines, StationLine line) {
         return IntStream.range(0, line.modes().size()).allMatch(mode -> {
             List<Transition> all = line.mode(mode).net().transitions();
             List<Integer> allRare = Fires.anyOf(lines.rare()).transitions().get(mode);
             return rare.transitions().get(mode).stream()
                     .map(all::get)
-                    .allMatch(own -> own.anytime()
-                            || IntStream.range(0, all.size())
-                                    .anyMatch(other -> canReplace(all.get(other), own) && !allRare.contains(other)));
+                    .allMatch(own -> own.canBeAvoidedBy(IntStream.range(0, all.size())
+                            .filter(other -> !allRare.contains(other))
+                            .mapToObj(all::get)));
         });
-    }
-
-    private static boolean canReplace(Transition other, Transition own) {
-        return own.fallsDue()
-                && other.fallsDue()
-                && Set.copyOf(other.takes()).equals(Set.copyOf(own.takes()))
-                && own.guard().containsAll(other.guard());
     }
 
     private static List<Integer> signalsOf(List<Fires> some, CoverBuilder builder) {

@@ -66,7 +66,7 @@ public final class Ladder implements Decider {
                 beforeLargePasses.decide(board, resources);
             }
             if (effort == Effort.ALL && !board.isDecided()) {
- runs.stopGuessingSizes();
+                runs.stopGuessingSizes();
                 Stream.concat(Stream.of(climb.get()), ungrouped.get().stream()).forEach(Climb::forgetExcesses);
             }
             if (!board.isDecided()) {
@@ -143,13 +143,21 @@ public final class Ladder implements Decider {
                 List<PathProofs> paths = clusters.stream()
                         .map(cluster -> new PathProofs(cluster, goals, time, effort))
                         .toList();
-                if (effort != Effort.ALL) { paths.forEach(own -> work.add(own::proveTogether)); }
-                // A small line answers all goals for less than their slices cost. A large one may be too large, and the largest mostly is.
-                if (!effort.hasLemmas()) { doAll(work); }
+                if (effort != Effort.ALL) {
+                    paths.forEach(own -> work.add(own::proveTogether));
+                }
+                // A small line answers all goals for less than their slices cost. A large one may be too large, and the
+                // largest mostly is.
+                if (!effort.hasLemmas()) {
+                    doAll(work);
+                }
                 addInTurns(paths.stream().map(PathProofs::provingOnSlices).toList(), work);
-                if (effort == Effort.ALL) { paths.forEach(own -> work.add(own::proveTogether)); }
+                if (effort == Effort.ALL) {
+                    paths.forEach(own -> work.add(own::proveTogether));
+                }
                 doAll(work);
-                addInTurns(paths.stream().map(PathProofs::provingOnLines).toList(), work); doAll(work);
+                addInTurns(paths.stream().map(PathProofs::provingOnLines).toList(), work);
+                doAll(work);
             } while (!known.equals(winningEntries()) && !board.isDecided());
             safety.postUnenteredModes();
         }
@@ -161,7 +169,10 @@ public final class Ladder implements Decider {
         /** The pieces of one cluster wait for the same lemmas, so those that run at once should be of different ones. */
         private static void addInTurns(List<List<Runnable>> byCluster, List<Runnable> work) {
             int turns = byCluster.stream().mapToInt(List::size).max().orElse(0);
-            IntStream.range(0, turns).forEach(turn -> byCluster.stream().filter(own -> turn < own.size()).forEach(own -> work.add(own.get(turn))));
+            IntStream.range(0, turns)
+                    .forEach(turn -> byCluster.stream()
+                            .filter(own -> turn < own.size())
+                            .forEach(own -> work.add(own.get(turn))));
         }
 
         private Map<PathGoal, BitSet> winningEntries() {

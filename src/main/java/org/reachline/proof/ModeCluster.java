@@ -1,7 +1,6 @@
 package org.reachline.proof;
 
 import com.google.common.base.Stopwatch;
-
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -61,8 +60,7 @@ final class ModeCluster {
     private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
     private final Map<List<BitSet>, List<Boundary>> narrowBoundaries = new ConcurrentHashMap<>();
     private final Reads faults;
-    private final Map<Optional<ProgressProofs.AllPaths>, ProgressProofs> progressProofs =
-            new ConcurrentHashMap<>();
+    private final Map<Optional<ProgressProofs.AllPaths>, ProgressProofs> progressProofs = new ConcurrentHashMap<>();
     private final Map<Effort, Supplier<RunOutProofs>> runOutProofs = new ConcurrentHashMap<>();
     private Lemmas reviewed = Lemmas.NONE;
     private final List<Excess> excesses = new CopyOnWriteArrayList<>();
@@ -147,7 +145,13 @@ final class ModeCluster {
         Class<?> kind = query.getClass();
         Stopwatch watch = Stopwatch.createStarted();
         Optional<A> answer = runs.solve(cover.net(), query, rung.mostWork()).map(CoverRuns.Solved::answer);
-        LOG.debug("modes {}, {} on {} in {} ms: {}", modes, kind.getSimpleName(), rung, watch.elapsed().toMillis(), answer);
+        LOG.debug(
+                "modes {}, {} on {} in {} ms: {}",
+                modes,
+                kind.getSimpleName(),
+                rung,
+                watch.elapsed().toMillis(),
+                answer);
         if (answer.isEmpty()) {
             excesses.add(new Excess(kind, rung));
         }
@@ -214,7 +218,8 @@ final class ModeCluster {
     /** Proves it once for each effort. */
     RunOutProofs runOutProofs(TimeProofs time, Effort effort) {
         return runOutProofs
-                .computeIfAbsent(effort, _ -> Suppliers.memoize(() -> new RunOutProofs(this, time, declaredFairness(), effort)))
+                .computeIfAbsent(
+                        effort, _ -> Suppliers.memoize(() -> new RunOutProofs(this, time, declaredFairness(), effort)))
                 .get();
     }
 

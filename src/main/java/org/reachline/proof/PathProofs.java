@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import java.util.function.Function;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -56,7 +56,11 @@ final class PathProofs {
         List<PathGoal> formulas = wantedFormulas();
         if (effort == Effort.SLICES) {
             return List.of(() -> {
-                formulas.forEach(goal -> attemptOn(goal, own -> cluster.rungs.slices(own, effort).stream().limit(2).toList()));
+                formulas.forEach(goal -> attemptOn(
+                        goal,
+                        own -> cluster.rungs.slices(own, effort).stream()
+                                .limit(2)
+                                .toList()));
                 // The line's search answers these too, if it is needed at all.
                 if (formulas.stream().noneMatch(this::isWanted)) {
                     attemptOnEachStation(builtIn());
@@ -80,7 +84,9 @@ final class PathProofs {
     }
 
     private List<PathGoal> wantedFormulas() {
-        return goals.keySet().stream().filter(goal -> goal.hasFormula() && isWanted(goal)).toList();
+        return goals.keySet().stream()
+                .filter(goal -> goal.hasFormula() && isWanted(goal))
+                .toList();
     }
 
     private List<PathGoal> builtIn() {
@@ -186,7 +192,9 @@ final class PathProofs {
     private CoverBuilder newCover(Rung rung, Reads reads, boolean withExits) {
         CoverBuilder builder = cluster.newGame(rung, reads, time);
         if (effort.hasLemmas() && (!cluster.isWholeLine(rung) || !reads.equals(Reads.NOTHING))) {
-            cluster.progressProofs(null, time).provedFor(reads.stations(cluster.line, cluster.modes), effort).addSurePaths(builder, rung);
+            cluster.progressProofs(null, time)
+                    .provedFor(reads.stations(cluster.line, cluster.modes), effort)
+                    .addSurePaths(builder, rung);
             if (withExits && rung.stations().equals(cluster.graph.freezing)) {
                 cluster.runOutProofs(time, effort).addSurePaths(builder);
             }

@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import org.reachline.proof.line.ModeOfLine;
 import static org.reachline.proof.StationGraph.only;
 import static org.reachline.proof.StationGraph.union;
 
@@ -13,6 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.line.LineCondition;
+import org.reachline.proof.line.ModeOfLine;
 
 /** Something that a slice with some station may have to wait for: one of some steps, or else a state of it. Immutable. */
 record ProgressGoal(int station, Fires steps, LineCondition state) {
@@ -45,7 +45,9 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
                     .forEach(goal -> attempts.add(
                             goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
         });
-        return attempts.stream().map(attempt -> new Attempt(attempt.goal, attempt.slice.forProgress(effort))).toList();
+        return attempts.stream()
+                .map(attempt -> new Attempt(attempt.goal, attempt.slice.forProgress(effort)))
+                .toList();
     }
 
     /** A line that is small enough without its deep buffers' counts can show that the inputs of one come. That buffer is then searched alone. */

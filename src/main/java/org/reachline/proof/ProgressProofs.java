@@ -1,19 +1,19 @@
 package org.reachline.proof;
 
-import com.google.common.collect.ImmutableMap;
-import java.util.function.Supplier;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.LinkedHashSet;
-import java.util.BitSet;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
+import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Fairness;
@@ -71,7 +71,8 @@ final class ProgressProofs {
         proveOnce(List.of(effort == Effort.ALL), () -> ProgressGoal.attemptsIn(cluster, effort));
         if (effort != Effort.LEMMAS) {
             StationGraph.both(stations, cluster.graph.deep).stream()
-                    .forEach(buffer -> proveOnce(List.of(effort, buffer), () -> ProgressGoal.attemptsOnTheLine(buffer, cluster, effort)));
+                    .forEach(buffer -> proveOnce(
+                            List.of(effort, buffer), () -> ProgressGoal.attemptsOnTheLine(buffer, cluster, effort)));
         }
         return this;
     }
@@ -100,7 +101,10 @@ final class ProgressProofs {
                         .toList();
                 if (!isTotal(lemmas.get(attempt)) && !given.equals(tried.put(attempt, given))) {
                     Optional<ProgressLemma> found = prove(attempt, given).filter(lemma -> isNews(attempt, lemma));
-                    found.ifPresent(lemma -> lemmas = ImmutableMap.<Attempt, ProgressLemma>builder().putAll(lemmas).put(attempt, lemma).buildKeepingLast());
+                    found.ifPresent(lemma -> lemmas = ImmutableMap.<Attempt, ProgressLemma>builder()
+                            .putAll(lemmas)
+                            .put(attempt, lemma)
+                            .buildKeepingLast());
                     gaining |= found.isPresent();
                 }
             }
@@ -119,10 +123,11 @@ final class ProgressProofs {
     }
 
     List<ProgressLemma> all() {
- return List.copyOf(lemmas.values());
-}
+        return List.copyOf(lemmas.values());
+    }
 
-    private List<ProgressLemma> lemmasFor(Rung rung) { return all().stream().filter(lemma -> lemma.helps(rung)).toList();
+    private List<ProgressLemma> lemmasFor(Rung rung) {
+        return all().stream().filter(lemma -> lemma.helps(rung)).toList();
     }
 
     private Optional<ProgressLemma> prove(Attempt attempt, List<ProgressLemma> given) {
@@ -171,7 +176,9 @@ final class ProgressProofs {
 
     /** Those of the goal's station come first. All of a whole line's would be too many. */
     private List<LineCondition> observablesOf(Attempt attempt) {
-        BitSet others = cluster.isWholeLine(attempt.slice()) ? new BitSet() : attempt.slice().stations();
+        BitSet others = cluster.isWholeLine(attempt.slice())
+                ? new BitSet()
+                : attempt.slice().stations();
         return IntStream.concat(IntStream.of(attempt.goal().station()), others.stream())
                 .distinct()
                 .boxed()

@@ -48,7 +48,7 @@ final class RunOutProofs {
         this.effort = effort;
         this.cluster = cluster;
         policy = RunOutPolicy.of(cluster, declared);
-        
+
         List<LineSwitch> switches = cluster.modes.stream()
                 .filter(mode -> time.rulesOutInstantLoops(
                         cluster, List.of(mode), _ -> false, policy.fairness().rare()))
@@ -57,7 +57,10 @@ final class RunOutProofs {
         Set<LineCondition.Part> parts = new LinkedHashSet<>();
         switches.forEach(change -> change.guard().forEachPart(parts::add));
         inputs = cluster.progressProofs(new ProgressProofs.AllPaths(policy.fairness(), Set.of(), false), time)
-                .provedFor(StationGraph.union(parts.stream().map(LineCondition.Part::stations).toArray(BitSet[]::new)), effort);
+                .provedFor(
+                        StationGraph.union(
+                                parts.stream().map(LineCondition.Part::stations).toArray(BitSet[]::new)),
+                        effort);
         for (long before = -1; before != ceasedCount(); ) {
             before = ceasedCount();
             cluster.graph.stations.stream()
@@ -80,7 +83,9 @@ final class RunOutProofs {
                         .stream()
                         .mapToObj(StationGraph::only);
         return Stream.concat(Stream.of(new BitSet()), buffers)
-                .map(exact -> cluster.rungs.rung("", exact, slice, 1, WORK_PER_STATION).forProgress(effort))
+                .map(exact -> cluster.rungs
+                        .rung("", exact, slice, 1, WORK_PER_STATION)
+                        .forProgress(effort))
                 .distinct();
     }
 

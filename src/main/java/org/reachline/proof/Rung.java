@@ -20,7 +20,13 @@ record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mos
     /** Returns the rung for lemmas on progress, which seldom depend on how long anything takes. Only the last pass spends much on them. */
     Rung forProgress(Effort effort) {
         boolean last = effort == Effort.ALL;
-        return new Rung(words, exact, stations, mostZones, last ? Math.max(mostWork, Effort.LARGE_LINE.lineWork) : mostWork, !last);
+        return new Rung(
+                words,
+                exact,
+                stations,
+                mostZones,
+                last ? Math.max(mostWork, Effort.LARGE_LINE.lineWork) : mostWork,
+                !last);
     }
 
     Rung withZones(int most) {
@@ -34,7 +40,10 @@ record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mos
 
     /** Whether a search on it is bound to pass its budget, if one on another has. */
     boolean isHarderThan(Rung other) {
-        return hasAllOf(other) && mostZones >= other.mostZones && mostWork <= other.mostWork && isTimeless == other.isTimeless;
+        return hasAllOf(other)
+                && mostZones >= other.mostZones
+                && mostWork <= other.mostWork
+                && isTimeless == other.isTimeless;
     }
 
     /** Whether it has each station of another, at least as exactly. */

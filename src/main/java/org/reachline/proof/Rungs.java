@@ -52,7 +52,7 @@ final class Rungs {
         slices.forEach(slice -> addSlice(union(exact, graph.counting), slice, own, effort, rungs));
         if (effort.hasLemmas()) {
             slices.forEach(slice -> addSlice(union(exact, graph.copiesOf(exact)), slice, own, effort, rungs));
- slices.forEach(slice -> addSlice(union(exact, graph.composite), slice, own, effort, rungs));
+            slices.forEach(slice -> addSlice(union(exact, graph.composite), slice, own, effort, rungs));
         }
         return List.copyOf(rungs);
     }

@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import org.reachline.proof.line.Station;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Transition;
 import org.reachline.proof.line.ModeOfLine;
+import org.reachline.proof.line.Station;
 import org.reachline.proof.line.StationLine;
 
 /** The stations of some modes: of which kinds they are, and which read and drive which. Immutable: callers change none of its sets. */
@@ -78,7 +78,9 @@ final class StationGraph {
     BitSet copiesOf(BitSet some) {
         BitSet copies = new BitSet();
         composite.stream()
-                .filter(other -> both(some, composite).stream().anyMatch(own -> all.get(own).placeCount() == all.get(other).placeCount()))
+                .filter(other -> both(some, composite).stream()
+                        .anyMatch(own ->
+                                all.get(own).placeCount() == all.get(other).placeCount()))
                 .forEach(copies::set);
         return copies;
     }

@@ -91,7 +91,8 @@ final class WaitProof {
             if (beginsWithHulls(rung)) {
                 bound(rung, 1, false);
             }
-            bound(rung, zones, false); bound(rung, zones, true);
+            bound(rung, zones, false);
+            bound(rung, zones, true);
             // The later rungs keep many zones outside the waits too, which a large line cannot afford.
             if (effort == Effort.ALL && rung.mostZones() == 1 && cluster.isWholeLine(rung)) {
                 bound(rung, MORE_ZONES * zones, false);
@@ -120,7 +121,8 @@ final class WaitProof {
         IntPredicate lacks = lower ? this::lacksShortest : this::lacksEnd;
         // If the zones of one wait are too many, the hulls of another may still fit.
         Rung charged = beginsWithHulls(rung) && zonesInside > 1 ? rung.withZones(zonesInside) : rung;
-        List<Integer> left = open(lacks); for (int before = -1; !left.isEmpty() && left.size() != before && cluster.mayFit(WaitQuery.class, charged); ) {
+        List<Integer> left = open(lacks);
+        for (int before = -1; !left.isEmpty() && left.size() != before && cluster.mayFit(WaitQuery.class, charged); ) {
             before = left.size();
             List<Integer> judged = left;
             Function<CoverBuilder, WaitQuery> query = builder -> new WaitQuery(
@@ -128,14 +130,13 @@ final class WaitProof {
             CoverBuilder builder = cluster.newCover(rung, reads);
             WaitQuery posed = query.apply(builder);
             cluster.ask(builder.build(), posed, charged).ifPresent(bound -> {
-                        if (bound.proved()) {
-                            judged.forEach(index -> note(index, bound.time(), lower, rung));
-                            post();
-                        } else if (zonesInside > 1 && cluster.canGuideRuns(rung) && sought.add(List.of(judged, lower))) {
-                            cluster.refuter.seek(
-                                    cluster, rung, reads, other -> Functions.constant(query.apply(other))::apply);
-                        }
-                    });
+                if (bound.proved()) {
+                    judged.forEach(index -> note(index, bound.time(), lower, rung));
+                    post();
+                } else if (zonesInside > 1 && cluster.canGuideRuns(rung) && sought.add(List.of(judged, lower))) {
+                    cluster.refuter.seek(cluster, rung, reads, other -> Functions.constant(query.apply(other))::apply);
+                }
+            });
             left = open(lacks);
         }
     }
@@ -176,7 +177,9 @@ final class WaitProof {
         CoverBuilder builder = cluster.newCover(rung, FairLines.addTo(reads, family.fairness()));
         PathFormula.FairSignals lines = FairLines.signalsIn(builder, family.fairness());
         if (effort.hasLemmas() && !cluster.isWholeLine(rung)) {
-            lines = cluster.progressProofs(pathsOfWaits(), time).provedFor(reads.stations(line, cluster.modes), effort).withLemmas(lines, builder, rung);
+            lines = cluster.progressProofs(pathsOfWaits(), time)
+                    .provedFor(reads.stations(line, cluster.modes), effort)
+                    .withLemmas(lines, builder, rung);
         }
         PathFormula formula = new PathFormula.WaitsEnd(sidesIn(builder, left), lines);
         Cover cover = builder.build();

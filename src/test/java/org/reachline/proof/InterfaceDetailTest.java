@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import org.reachline.proof.cover.CoverTransition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -14,6 +13,7 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.proof.ProofComparison.Outcome;
 import org.reachline.proof.cover.CoverNet;
+import org.reachline.proof.cover.CoverTransition;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
 import org.reachline.testing.Models;
@@ -111,8 +111,10 @@ class InterfaceDetailTest {
         assertThat(coverOf(REACTORS.formatted(4), 0, 2).modes().getFirst().transitions())
                 .flatMap(CoverTransition::takes)
                 .anyMatch(take -> take.earliest() == 10);
-        assertThat(new ProofComparison().outcomeOf("claim", REACTORS.formatted(4))).isEqualTo(Outcome.PROVED);
-        assertThat(new ProofComparison().outcomeOf("claim", REACTORS.formatted(3))).isEqualTo(Outcome.FALSE);
+        assertThat(new ProofComparison().outcomeOf("claim", REACTORS.formatted(4)))
+                .isEqualTo(Outcome.PROVED);
+        assertThat(new ProofComparison().outcomeOf("claim", REACTORS.formatted(3)))
+                .isEqualTo(Outcome.FALSE);
     }
 
     @Test
@@ -129,7 +131,8 @@ class InterfaceDetailTest {
     void aStationThatGivesAPartTwiceIsNotPassed() {
         String twice = CELL.formatted("transition again : rinsing[4, inf] -> busy");
 
-        assertThat(lostEventsIn(LadderRuns.climbWithoutRefuting(parse(twice)), "pod", "put")).isNull();
+        assertThat(lostEventsIn(LadderRuns.climbWithoutRefuting(parse(twice)), "pod", "put"))
+                .isNull();
     }
 
     @Test
@@ -143,6 +146,7 @@ class InterfaceDetailTest {
     void aMarkThatLeavesTooLittleRoomIsNotPassed() {
         String small = FEEDERS.formatted(2).replace("100000", "60");
 
-        assertThat(lostEventsIn(LadderRuns.climbWithoutRefuting(parse(small)), "lane", "put")).isNull();
+        assertThat(lostEventsIn(LadderRuns.climbWithoutRefuting(parse(small)), "lane", "put"))
+                .isNull();
     }
 }

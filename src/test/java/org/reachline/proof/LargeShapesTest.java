@@ -24,13 +24,17 @@ import org.reachline.testing.Models;
 class LargeShapesTest {
     private static final long BUDGET = 1_000_000;
     private static final SafetyQuery WHOLE_SEARCH = new SafetyQuery(
-            List.of(new SafetyQuery.Check(0, CoverQuery.NONE, CoverQuery.NONE, CoverQuery.NONE)), new BitSet(), false, 1);
+            List.of(new SafetyQuery.Check(0, CoverQuery.NONE, CoverQuery.NONE, CoverQuery.NONE)),
+            new BitSet(),
+            false,
+            1);
 
     private final Store store = new MemoryStore();
 
     /** A counter that stops after some steps. Its shape does not depend on how many. */
     private static CoverNet countingTo(int steps) {
-        StationLine line = new StationLine(ModelReader.parse(Models.sources("""
+        StationLine line = new StationLine(
+                ModelReader.parse(Models.sources("""
                 module Counter { place left = 2000000, done  transition step : left[1, inf] -> done when done < %d }
                 configuration C { instance counter : Counter }
                 """.formatted(steps))).model());
@@ -45,7 +49,8 @@ class LargeShapesTest {
 
     @Test
     void aLaterCheckLeavesOutASearchWhoseShapeWasTooLargeUntilItStopsGuessing() {
-        assertThat(newCheck().solve(countingTo(2_000_000), WHOLE_SEARCH, BUDGET)).isEmpty();
+        assertThat(newCheck().solve(countingTo(2_000_000), WHOLE_SEARCH, BUDGET))
+                .isEmpty();
         CoverRuns later = newCheck();
 
         assertThat(later.solve(countingTo(100_000), WHOLE_SEARCH, BUDGET)).isEmpty();
@@ -55,8 +60,10 @@ class LargeShapesTest {
 
     @Test
     void aLargerBudgetIsTriedWhateverASmallerOneHasShown() {
-        assertThat(newCheck().solve(countingTo(2_000_000), WHOLE_SEARCH, BUDGET)).isEmpty();
+        assertThat(newCheck().solve(countingTo(2_000_000), WHOLE_SEARCH, BUDGET))
+                .isEmpty();
 
-        assertThat(newCheck().solve(countingTo(100_000), WHOLE_SEARCH, 2 * BUDGET)).isPresent();
+        assertThat(newCheck().solve(countingTo(100_000), WHOLE_SEARCH, 2 * BUDGET))
+                .isPresent();
     }
 }

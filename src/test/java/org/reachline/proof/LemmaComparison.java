@@ -92,7 +92,9 @@ final class LemmaComparison {
     }
 
     private List<ProgressLemma> lemmasOf(ModeCluster cluster, AllPaths paths, TimeProofs time) {
-        return cluster.progressProofs(paths, time).provedFor(cluster.graph.stations, effort).all();
+        return cluster.progressProofs(paths, time)
+                .provedFor(cluster.graph.stations, effort)
+                .all();
     }
 
     private void check(String kind, ProgressLemma lemma, Predicate<State> isRight, ListedPaths paths, String title) {

@@ -1,12 +1,12 @@
 package org.reachline.proof;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.decide.Board;
@@ -245,7 +245,8 @@ class ProgressLemmasTest {
 
     @ParameterizedTest
     @EnumSource(names = {"LARGE_LINE", "ALL"})
-    void onRandomLinesEachLemmaHoldsInEachStateOfItsRegion(Effort effort) { LemmaComparison lemmas = new LemmaComparison(effort);
+    void onRandomLinesEachLemmaHoldsInEachStateOfItsRegion(Effort effort) {
+        LemmaComparison lemmas = new LemmaComparison(effort);
         long first = Long.getLong("reachline.firstSeed", 1);
         for (long seed = first; seed < first + Integer.getInteger("reachline.seeds", 21); seed++) {
             String text = RandomBufferedLines.text(seed);

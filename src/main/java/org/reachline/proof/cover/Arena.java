@@ -1,7 +1,6 @@
 package org.reachline.proof.cover;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * The graph that a finished search has found, with what its zones say about time. Each reachable real state has one of its markings.

@@ -35,14 +35,19 @@ public record Automaton(List<BitSet> phases, BitSet restarting, List<Part> modes
 
     /** Returns one with all its runs, whose steps may come at any time, and whose caps tell only whether a phase lasts no time, some, or any. */
     public Automaton withoutTimes() {
-        return PhaseMerger.merge(new Automaton(phases, restarting, modes.stream().map(Automaton::withoutTimes).toList()));
+        return PhaseMerger.merge(new Automaton(
+                phases, restarting, modes.stream().map(Automaton::withoutTimes).toList()));
     }
 
     private static Part withoutTimes(Part part) {
         return new Part(
                 part.declared,
-                part.caps.stream().map(cap -> cap > 0 && cap != UNBOUNDED ? CoverNet.LONGEST_TIME - 1 : cap).toList(),
-                part.arcs.stream().map(arc -> new Arc(arc.source, arc.target, arc.label, 0, UNBOUNDED, arc.isIdle)).toList());
+                part.caps.stream()
+                        .map(cap -> cap > 0 && cap != UNBOUNDED ? CoverNet.LONGEST_TIME - 1 : cap)
+                        .toList(),
+                part.arcs.stream()
+                        .map(arc -> new Arc(arc.source, arc.target, arc.label, 0, UNBOUNDED, arc.isIdle))
+                        .toList());
     }
 
     public boolean hasIdleArcs() {

@@ -1,13 +1,13 @@
 package org.reachline.proof.cover;
 
-import java.util.stream.IntStream;
-import java.util.function.IntConsumer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.reachline.proof.cover.PathFormula.FairSignals;
 import org.reachline.proof.cover.PathFormula.Inevitable;
 
@@ -106,7 +106,9 @@ final class EndlessPaths {
             int[] part = pending.pop();
             arena.search.spend(4L * part.length);
             InnerMoves inner = innerMovesOf(part);
-            List<Integer> missed = fairness.fair().stream().filter(signal -> !inner.signals.get(signal)).toList();
+            List<Integer> missed = fairness.fair().stream()
+                    .filter(signal -> !inner.signals.get(signal))
+                    .toList();
             List<Inevitable> overdue = fairness.lemmas().stream()
                     .filter(lemma -> !inner.signals.get(lemma.signal())
                             && IntStream.of(part).noneMatch(marking -> graph.holds(lemma.state(), marking)))
@@ -132,7 +134,8 @@ final class EndlessPaths {
     /** Whether time passes in some marking of a part that no clock stops for good. */
     private boolean letsTimeDiverge(int[] part, BitSet restarted) {
         return IntStream.of(part)
-                .anyMatch(marking -> !graph.deadlines(marking).urgent && !hasIdleClock(marking, arena.stoppedBy, restarted));
+                .anyMatch(marking ->
+                        !graph.deadlines(marking).urgent && !hasIdleClock(marking, arena.stoppedBy, restarted));
     }
 
     private InnerMoves innerMovesOf(int[] part) {

@@ -49,7 +49,8 @@ final class MarkingParts {
     private void searchFrom(int root, IntPredicate edges, List<int[]> parts) {
         int unplaced = setOf[root];
         IntArrayList stack = new IntArrayList();
-        // For each marking of the path to the one at hand: that marking, its next edge, and the least depth that it reaches.
+        // For each marking of the path to the one at hand: that marking, its next edge, and the least depth that it
+        // reaches.
         IntArrayList path = new IntArrayList();
         int marking = root;
         int edge = graph.firstEdge(root);

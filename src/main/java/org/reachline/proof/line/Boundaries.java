@@ -184,14 +184,18 @@ public final class Boundaries {
      * number has few values of it, and rules out all markings that disagree.
      */
     private void observePartsAway(Trigger trigger) {
-        ModeOfLine first = line.modes().stream().filter(mode -> mode.stations().get(trigger.station)).findFirst().orElseThrow();
+        ModeOfLine first = line.modes().stream()
+                .filter(mode -> mode.stations().get(trigger.station))
+                .findFirst()
+                .orElseThrow();
         if (line.isCounting(line.stations().get(trigger.station))) {
             List<Transition> all = first.net().transitions();
             all.get(first.transitionsOf().get(trigger.station).get(trigger.position)).takes().stream()
                     .map(Transition.Take::place)
                     .filter(place -> first.net().places().get(place).tokens() == 0)
                     .filter(place -> all.stream().flatMap(Transition::tests).noneMatch(test -> test.place() == place))
-                    .forEach(place -> IntStream.rangeClosed(2, Math.min(MOST_PARTS_AWAY, line.stations().size()))
+                    .forEach(place -> IntStream.rangeClosed(
+                                    2, Math.min(MOST_PARTS_AWAY, line.stations().size()))
                             .mapToObj(level -> new Transition.Test(first.linePlaces()[place], level, true).formula())
                             .forEach(observables.get(trigger.station)::add));
         }

@@ -201,22 +201,14 @@ final class FairnessResolver {
         List<Transition> transitions = model.configurations().get(configuration).transitions();
         Set<Integer> rare = indexes(true, configuration);
         return rare.isEmpty()
-                || (rare.stream().allMatch(index -> needNeverFire(index, transitions, rare))
+                || (rare.stream()
+                                .allMatch(index -> transitions
+                                        .get(index)
+                                        .canBeAvoidedBy(IntStream.range(0, transitions.size())
+                                                .filter(other -> !rare.contains(other))
+                                                .mapToObj(transitions::get)))
                         && indexes(false, configuration).stream()
                                 .allMatch(index -> transitions.get(index).spontaneous() && !rare.contains(index)));
-    }
-
-    /** A rare transition that falls due can be avoided if an ordinary one always falls due with it, as a retry's success does. */
-    private static boolean needNeverFire(int index, List<Transition> transitions, Set<Integer> rare) {
-        Transition avoided = transitions.get(index);
-        return avoided.anytime()
-                || (avoided.spontaneous()
-                        && IntStream.range(0, transitions.size())
-                                .filter(other -> !rare.contains(other))
-                                .mapToObj(transitions::get)
-                                .anyMatch(rival -> rival.fallsDue()
-                                        && rival.takes().equals(avoided.takes())
-                                        && rival.guard().equals(avoided.guard())));
     }
 
     private Set<Integer> indexes(boolean rare, int configuration) {

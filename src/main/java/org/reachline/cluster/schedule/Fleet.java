@@ -145,6 +145,11 @@ final class Fleet {
         return hosts.size() >= expectedNodes - 1;
     }
 
+    /** Tells whether all of an earlier leader's nodes are here, but perhaps for one member of the catalog. */
+    boolean lacksAtMostOneMember() {
+        return expectedNodes > 1 && hosts.size() >= expectedNodes - (allMembersUp() ? 0 : 1);
+    }
+
     boolean allMembersUp() {
         return hosts.keySet().containsAll(catalog);
     }

@@ -111,7 +111,7 @@ public final class Scheduler {
     /** {@code undeliveredBytes} gives the cargo of the orders that the worker has not yet acknowledged. */
     public void join(Report.Hello hello, Consumer<LeaderOrder> orders, LongSupplier undeliveredBytes) {
         fleet.add(new WorkerHost(hello, orders, undeliveredBytes, now()));
-        takeover.joined(now());
+        takeover.joined(now(), fleet.lacksAtMostOneMember());
     }
 
     public void leave(String node) {

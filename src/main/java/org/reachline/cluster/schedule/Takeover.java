@@ -21,6 +21,9 @@ final class Takeover {
     private static final long LULL_MILLIS = 1_000;
     private static final long MOST_MILLIS = 15_000;
 
+    /** A node says what it runs right after its greeting. */
+    private static final long LAST_REPORTS_MILLIS = 400;
+
     /** A report that waits, and who made it. */
     record Held(WorkerHost host, Report.OfAttempt report) {}
 
@@ -32,23 +35,32 @@ final class Takeover {
     private final Set<String> startedRuns = new HashSet<>();
     private long endMillis;
 
+    /** Only one job at a time runs during a takeover, so that ends sooner if waiting could save little. */
+    private long earlyEndMillis = Long.MAX_VALUE;
+
+    /** Whether an attempt on several nodes was reported. The former leader may be one of them, and may yet return. */
+    private boolean holdsGroup;
+
     Takeover(long nowMillis) {
         startedMillis = nowMillis;
         endMillis = nowMillis + LEAST_MILLIS;
     }
 
-    void joined(long nowMillis) {
+    /** Notes that a node is back. It {@code isLast} if no other is expected but perhaps the lost leader. */
+    void joined(long nowMillis, boolean isLast) {
         if (!over(nowMillis)) {
             endMillis = Math.clamp(nowMillis + LULL_MILLIS, endMillis, startedMillis + MOST_MILLIS);
+            earlyEndMillis = isLast ? nowMillis + LAST_REPORTS_MILLIS : Long.MAX_VALUE;
         }
     }
 
     boolean over(long nowMillis) {
-        return nowMillis >= endMillis;
+        return nowMillis >= endMillis || (nowMillis >= earlyEndMillis && !holdsGroup);
     }
 
     void hold(WorkerHost host, Report.OfAttempt report) {
         held.add(new Held(host, report));
+        holdsGroup |= report instanceof Report.Running(AttemptSpec attempt) && attempt.members().size() > 1;
     }
 
     /** Tells whether a worker has said that it has an attempt at a run. */

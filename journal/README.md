@@ -150,6 +150,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [An id for each recovered catalog, and an import that only inserts](catalog-ids.md)
 - [Checking the catalog's ids, and trying to break them](catalog-ids-review.md)
+- [Short checks beside a paused leader](a-paused-leader.md)
 - [Keeping the lead while syncs are slow](slow-syncs.md)
 - [Starting again without one member, and healing the members](restart-permits.md)
 - [Two builds in one cluster](rolling-upgrades.md)

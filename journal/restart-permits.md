@@ -125,6 +125,12 @@ and the leader ends the permit once a member's calls have failed for 1.2 s. So t
 - The test of the reserved serial fails if the founder ignores the witnesses' reply.
 - `catalog recover` now reads the permit as a founder does. If nothing objects, it says that the members are about to start, and waits up to a minute for that.
 
+On real processes, a recovery 6 s after a power cut waited 17 s, changed nothing, and kept the tokens. After a recovery on one member of a grown catalog, the other four and the witness took no write in 45 s with the old connection file, and all then served the recovered job.
+With just five machines, four started 28 s after a power cut, two named members could be lost 3 s apart, and both workers at once.
+
+**Two tests of power cuts had each timed out once** on a busy machine. Neither failed in nine runs beside 6 or 14 busy loops on two cores, so their causes are inferred. One failed before the leader confirmed its lead, see [above](#what-a-tester-found).
+The other waits 60 s for two workers to be appointed, which one failed attempt and the minute of being passed over would explain. The tests that take backups in turn now also wait until the members and witnesses are as before.
+
 ## Healing
 
 `MemberPlan` says which node to add or remove next, and `Healer` does that with the operator's own steps. A member that is silent for 30 s is replaced by a worker on another machine.

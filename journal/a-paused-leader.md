@@ -1,0 +1,36 @@
+# Short checks beside a paused leader
+
+## The problem
+
+With the leader paused once in each 46 s, the slowest 1% of short checks [took 6.4 s](short-revisions-first.md). The aim is 4 s. An election takes about 2 s of that, and nobody knew where the rest went.
+
+Each figure below is of five clusters at once on a machine of 32 cores, three times over. A cluster has five nodes of one thread on six cores, and gets three checks a second from 120 uneven owners.
+"Calm" are the checks that began more than 3 s before the pause or 8 s after it.
+
+## What was found, and each gain
+
+| Cause | Mend | Checks | Slowest 1% | The same when calm |
+|---|---|---|---|---|
+| | As before | 2,085 | 6.4 s | |
+| A call during the election got 503, and the client then tried the paused member | A member holds it for up to 3 s. After that long without a leader it holds none, since it may be cut off. | 2,024 | 5.3 s | 2.2 s |
+| The paused leader holds a part of the store. Each miss waited 1 s for it, several in a row, and a write 3 s. | A worker that changes leaders asks the former one's store, and ends all waits for it unless it answers in 0.2 s. | 2,032 | 4.4 s | 3.8 s |
+ROW
+The third row was measured while the host kept the cores waiting for 57 to 167 s a run, against 6 to 17 s in the second. Its calm figure shows that.
+
+`check` lost 3 s in each command while the paused member was first in its list. It now asks a member that has not answered in 0.3 s whether it lives, and 0.3 s later the next one.
+If that one answers first, it gets the request. Commands 13 s after the pause took 0.9 to 2.3 s, and 1.0 to 2.2 s before it, where they had taken about 4 s. One that meets the pause itself took 2.8 to 4.1 s.
+
+## What was rejected
+
+| Option | Why not |
+|---|---|
+| Send each request to two members | It doubles every upload, and most requests need no second try. |
+| Pass over any store node that is 1 s late | A busy night has many such, and each would cost 10 s of misses. |
+| Shorter elections | A leader that collects garbage for a second would be replaced. |
+
+**A wrong guess:** that the work after the election was slow since the nodes had to find the new leader. All had its session within 0.3 s. A log of every wait in the store showed the cause.
+
+## The limit
+
+A follower stands after 1.2 to 2.1 s of silence, and the new leader served about 0.3 s later. A check that arrives with the pause, or that the paused node was working on, cannot begin before that.
+So the slowest take about 2.4 s and their own time, which is up to 1.5 s, on four nodes that have seven checks waiting.

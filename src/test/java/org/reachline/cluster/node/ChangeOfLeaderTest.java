@@ -58,16 +58,18 @@ class ChangeOfLeaderTest {
     void allJobsGoOnSoonOnceOnlyTheLostLeaderIsMissing() {
         Simulation cluster = Simulation.settled(6);
         cluster.time.pass(20_000);
+        cluster.readingMillis = 500;
+        SimulatedClient client = cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.composition(0, 60)));
+        cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.composition(1, 60)));
+        cluster.time.pass(300);
         SimulatedNode lost = cluster.node(cluster.catalog.leader());
         lost.kill();
         cluster.catalog.elect(cluster.members.stream()
                 .filter(member -> !member.equals(lost.peer))
                 .findFirst()
                 .orElseThrow());
-        SimulatedClient client = cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.composition(0, 60)));
-        cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.composition(1, 60)));
 
-        assertThat(cluster.time.runUntil(() -> cluster.attempts.size() == 2, 2_000))
+        assertThat(cluster.time.runUntil(() -> cluster.attempts.size() == 2, 2_400))
                 .isTrue();
         cluster.finish(HOUR_MILLIS);
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);

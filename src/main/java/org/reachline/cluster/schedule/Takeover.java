@@ -60,7 +60,8 @@ final class Takeover {
 
     void hold(WorkerHost host, Report.OfAttempt report) {
         held.add(new Held(host, report));
-        holdsGroup |= report instanceof Report.Running(AttemptSpec attempt) && attempt.members().size() > 1;
+        holdsGroup |= report instanceof Report.Running(AttemptSpec attempt)
+                && attempt.members().size() > 1;
     }
 
     /** Tells whether a worker has said that it has an attempt at a run. */

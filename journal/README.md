@@ -35,6 +35,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [What a night spends beside composing](a-nights-overheads.md)
 - [Verdicts before counts](verdicts-before-counts.md)
 - [Deciders beside a count](deciders-beside-a-count.md)
+- [Tenths against 0.6.0](tenths-against-0.6.0.md)
 - [Exporting graphs](exporting-graphs.md)
 - [The graph in parts](graph-in-parts.md)
 - [Exporting in blocks](exporting-in-blocks.md)

@@ -19,3 +19,5 @@ What they are for is the check whose count never ends. So the question was how t
 
 A whole run follows after five minutes, at a quarter of the time limit, or when the count meets a limit. A line with delays of 2,000 units has it at once, as before, since its count is seldom in reach.
 The price: the five late verdicts of the second model show only with its count. And deciders get idle cores only once their job's tasks have worked for 3 s. Only the first two rows were measured; the options were reasoned from them.
+
+A lone revision of the second model now gives its deciders 9.5 s. The five minutes are a guess, and no cluster was timed with the trial.

@@ -66,8 +66,8 @@ final class CheckpointSpacing {
     /**
      * The search has outlasted a fault with most of its tables.
      *
-     * @param loadNanos how long the lost shards took to load. A checkpoint takes about as long.
-     * @param refireNanos how long the rest of the repair took. The next takes as long again, unless a checkpoint comes first.
+     * @param loadNanos how long the lost shards took to load. A checkpoint takes at most about as long.
+ * @param refireNanos how long the rest of the repair took. Both grow with each repair until a checkpoint comes, since the lost shards then lie in the files of ever more owners.
      * @param unsavedNanos for how long it had searched since its last checkpoint
      */
     void recordRepaired(long loadNanos, long refireNanos, long unsavedNanos, long nowNanos) {
@@ -75,7 +75,7 @@ final class CheckpointSpacing {
         costNanos = loadNanos;
         earlierCostNanos = loadNanos;
         restoredNanos = nowNanos;
-        savedNanos = nowNanos - Math.max(unsavedNanos, (long) (refireNanos / PART_REDONE));
+        savedNanos = nowNanos - Math.max(unsavedNanos, (long) ((loadNanos + refireNanos) / PART_REDONE));
     }
 
     /** Whether a move should begin with a checkpoint. A repair from an earlier one would have to fire steps again. */

@@ -59,7 +59,15 @@ class CheckpointSpacingTest {
     }
 
     @Test
-    void oneCheckpointThatAPauseHeldUpDoesNotPutOffTheNext() {
+void aRepairWhoseLoadTookLongIsFollowedByACheckpoint() {
+    CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> true, 0);
+    spacing.recordRepaired(12 * SECOND, 4 * SECOND, SECOND, 0);
+
+    assertThat(spacing.isDue(false, true, 0)).isTrue();
+}
+
+@Test
+void oneCheckpointThatAPauseHeldUpDoesNotPutOffTheNext() {
         CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> true, 0);
         spacing.recordRepaired(SECOND, 0, 0, 0);
         spacing.recordSaved(12 * SECOND, 0);

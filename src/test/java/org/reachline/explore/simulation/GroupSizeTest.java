@@ -26,7 +26,7 @@ class GroupSizeTest {
     @Test
     void aGroupWithNothingToGainGivesItsNodesBack() {
         for (long seed = 0; seed < 4; seed++) {
-            SearchSimulation world = worldOf(seed, 4, Duration.ofSeconds(3).toNanos());
+            SearchSimulation world = worldOf(seed, 4, Duration.ofSeconds(3).toNanos(), 0);
             world.spreads = false;
             Exploration search = world.startCalmly(world.peers, List.of());
             world.timeline.runUntil(
@@ -44,7 +44,7 @@ class GroupSizeTest {
     @Test
     void aSpreadSearchKeepsItsOwnersWhileItsFrontierWidens() {
         for (long seed = 0; seed < 12; seed++) {
-            SearchSimulation world = worldOf(seed, 16, Long.MAX_VALUE);
+            SearchSimulation world = worldOf(seed, 16, Long.MAX_VALUE, 0);
             Exploration search = world.startCalmly(world.peers, List.of());
             world.timeline.runUntil(() -> search.progress().states() > 1_000, Duration.ofHours(1));
 
@@ -53,10 +53,20 @@ class GroupSizeTest {
         }
     }
 
-    private static SearchSimulation worldOf(long seed, int statesPerOwner, long gainlessNanos) {
+    @Test
+void aShortSearchIsNotBalancedAnew() {
+    for (long seed = 0; seed < 4; seed++) {
+        SearchSimulation world = worldOf(seed, 4, Long.MAX_VALUE, Duration.ofMinutes(5).toNanos());
+        world.awaitRightOutcome(world.startCalmly(world.peers, List.of()));
+
+        assertThat(world.coverage.reached).doesNotContain(Coverage.Feature.SURVEYED, Coverage.Feature.SHRANK);
+    }
+}
+
+private static SearchSimulation worldOf(long seed, int statesPerOwner, long gainlessNanos, long settlingNanos) {
         SearchSimulation world = new SearchSimulation(seed, GRID, 0, 3);
         world.limits = new SearchLimits(
-                1 << 16, 1 << 16, 4, 4, 0, Duration.ofSeconds(1).toNanos(), 0, gainlessNanos, 6, 0, Long.MAX_VALUE);
+                1 << 16, 1 << 16, 4, 4, 0, Duration.ofSeconds(1).toNanos(), settlingNanos, gainlessNanos, 6, 0, Long.MAX_VALUE);
         world.space = new SmallSpace(
                 new PackedSpace(GRID, new PackedGraphs(GRID, Store.NONE), new WorkLimits(8, 256)),
                 statesPerOwner,

@@ -21,11 +21,6 @@ public interface RunFiles {
      */
     CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates);
 
-    /** Does the same. The copy may be what {@code shorten} makes of the content, on another thread. Readers must take both forms alike. */
-    default CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates, UnaryOperator<byte[]> shorten) {
-        return secure(name, candidates);
-    }
-
     /** Returns the node that {@link #secure} would now ask first. */
     Optional<Peer> firstKeeper(List<Peer> candidates);
 

@@ -73,11 +73,6 @@ final class CopiedFiles implements RunFiles {
 
     @Override
     public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) {
-        return secure(name, candidates, UnaryOperator.identity());
-    }
-
-    @Override
-    public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates, UnaryOperator<byte[]> shorten) {
         List<Peer> elsewhere = displaced.get(name);
         if (elsewhere != null) {
             return secureDisplaced(name, elsewhere.reversed(), candidates)
@@ -90,7 +85,6 @@ final class CopiedFiles implements RunFiles {
         }
         return synced.handleAsync(
                         (_, _) -> folders.read(run, name)
-                                .map(shorten)
                                 .orElseThrow(() -> new UncheckedIOException(new IOException(
                                         name + " was lost or damaged on this node's disk before it was copied"))),
                         disk)

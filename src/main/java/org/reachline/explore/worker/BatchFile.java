@@ -24,14 +24,7 @@ final class BatchFile {
         ThreadStarter.start("preload", () -> Zstd.compress(new byte[1], LEVEL));
     }
 
-    /** Returns a file with the same batch, compressed if that pays for a copy on another node. */
-    static byte[] forCopy(byte[] content) {
-        int stored = content.length - Integer.BYTES;
-        boolean plain = ~ByteBuffer.wrap(content).getInt(stored) == stored;
-        return plain ? of(ByteBuffer.wrap(content, 0, stored), true) : content;
-    }
-
-    /** Compresses a batch if a sample of it shrinks enough. */
+    /** Compresses a batch if a sample of it shrinks enough.  */
     static byte[] of(ByteBuffer batch, boolean copied) {
         double ratio = copied ? LARGEST_USEFUL_RATIO_IF_COPIED : LARGEST_USEFUL_RATIO;
         int length = batch.limit();
@@ -46,11 +39,7 @@ final class BatchFile {
     }
 
     static byte[] uncompressed(byte[] batch) {
-        return uncompressed(ByteBuffer.wrap(batch));
-    }
-
-    static byte[] uncompressed(ByteBuffer batch) {
-        return withLength(batch, batch.limit());
+        return withLength(ByteBuffer.wrap(batch), batch.length);
     }
 
     /** Returns nothing if the content is not of this form. */

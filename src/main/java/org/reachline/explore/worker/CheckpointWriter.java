@@ -1,5 +1,6 @@
 package org.reachline.explore.worker;
 
+import org.reachline.explore.shard.ShardSnapshots;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
@@ -47,12 +48,8 @@ final class CheckpointWriter {
         this.log = log;
         this.snapshot = snapshot;
         unlogged = Iterators.transform(shards.takeUnlogged(), BatchFile::uncompressed);
-        // Compressing takes as long as all else. The search need not wait for that if the copies are compressed, unless
-        // it lives on its disk.
-        batches = copied && shards instanceof MemoryShards
-                ? shards.snapshot(BatchFile::uncompressed)
-                : shards.snapshot(batch -> BatchFile.of(batch, copied));
-        inPlaceOfLog = Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed);
+batches = shards.snapshot(batch -> BatchFile.of(batch, copied));
+inPlaceOfLog = Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed);
         withoutLog = log.broken();
         this.threads = threads;
         this.owners = owners;

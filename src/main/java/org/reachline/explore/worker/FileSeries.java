@@ -189,9 +189,8 @@ final class FileSeries {
 
         /** The numbers ascend. */
         private void copy(List<Integer> numbers) {
-            Map<Integer, CompletableFuture<List<Peer>>> copies = Maps.toMap(
-                    numbers,
-                    number -> session.files().secure(prefix + number, List.copyOf(targets), BatchFile::forCopy));
+            Map<Integer, CompletableFuture<List<Peer>>> copies =
+                    Maps.toMap(numbers, number -> session.files().secure(prefix + number, List.copyOf(targets)));
             worker.await(
                     CompletableFuture.allOf(copies.values().toArray(CompletableFuture<?>[]::new)),
                     _ -> {

@@ -23,10 +23,6 @@ class BatchFileTest {
 
         assertThat(BatchFile.batchIn(content).orElseThrow()).isEqualTo(Arrays.copyOf(buffer, length));
         assertThat(content.length < length).isEqualTo(compressed);
-        assertThat(BatchFile.forCopy(BatchFile.uncompressed(Arrays.copyOf(buffer, length))))
-                .isEqualTo(content);
-        assertThat(BatchFile.batchIn(BatchFile.forCopy(content)).orElseThrow())
-                .isEqualTo(Arrays.copyOf(buffer, length));
     }
 
     @Test

@@ -173,3 +173,14 @@ Two catalogs cannot show [what is left with three](bugs/third-copy-cancels-merge
 
 `ComparisonTest` expected that a revision is unsure if it renames a module, keeps its invariant and adds an instance. The gate now follows that rename, and the
 revision loosens nothing, so it passes. A model that did not write the change made that so in the test, and added the same revision with a looser invariant, which must not pass.
+
+## With the promise on lost nodes restored
+
+No other model has checked these yet.
+
+| Test | Change |
+|---|---|
+| `SilenceAllowanceTest` | Deleted with the longer wait that it held. `SchedulingTest` now demands that a paused member with 2 GiB is given up within 9 s. |
+| `SchedulingTest`, a paused member whose machine then dies | It is paused for 4 s, and no longer for 10, after which it would be gone anyway. The 3.3 s that follow are the same. |
+| `SimulationTest`, judging on one disk | No longer a known issue. Its node now has spares, without which no checkpoint had a second copy. The hour is the same. |
+| `RepairTest`, a suspended search | Back to its first form. Its two further seeds gave way to a test in which the only owner always leaves. |

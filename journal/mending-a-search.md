@@ -102,8 +102,7 @@ A complete count is trusted as it is. So a release that changes what a level's v
 ## What still goes back to the checkpoint
 
 - A search on disk, and one that was loaded from a kept graph. So does one that judges properties after a search of words, or with a team of threads.
-- An untimed search whose checkpoint has more states than its survivors. Its log cannot be loaded by shard.
-- By the same rule, any search whose checkpoint has more states than its survivors, and another shard function.
+- An untimed search whose checkpoint has a third more states than its survivors. Its log cannot be loaded by shard.
 
 ## Smaller mends
 
@@ -240,3 +239,34 @@ Kanban 10 with `--spread`, on one-core machines that had warmed up for under a m
 - **A wrong guess.** Two runs lost 10 s to a new shard function between the same owners. So I allowed that only with at most 4 stored states for each pending one, for 16. Four of five runs on 32 and 64 machines then sent 11 GB, for 1 to 2, and took 25 to 47 s.
   They had probably kept the first function, which hashes all bits. It went back to 16. The first function should be chosen before the search is large, whatever that ratio.
 - A silent machine of 128 was not tried. By these repairs it costs about 3 s to notice and 9 to 11 s to mend, against a target of 6.
+
+[A later entry](scaling-untimed-searches.md) has the causes of these figures, and their mends.
+
+## Taking back three exceptions
+
+The work above had weakened the promise on lost nodes in two places, and excused two tests. All four are undone.
+
+| Exception | What was found | Now |
+|---|---|---|
+| A paused node was awaited for up to 20 s | It saved a repair after a pause of 10 s, but cost every job on a node that never woke. | It is given up after 8 s again. |
+| A search "that has divided its states anew" went back to its checkpoint | That cause was inferred, and **wrong**: zones have one function. After a restore, the coordinator noted that the tables contain the checkpoint, but the owners heard of that only with the next map. So the next repair could not load from it. | The owners are told at once. A checkpoint of another function or encoding serves too: all its files are read. `RepairTest` has both. |
+| `RepairTest` excused a suspended search whose only owner left | No table stays then, so none can be kept. | The test is as it first was. A new one demands that such a search loses no state. |
+| Judging on one disk took 67 simulated minutes | 55,000 of its 95,000 steps each delivered one batch of a few letters. | A step delivers up to a full batch, and it takes 41 minutes. A real step is far cheaper, so a real disk will gain little. The test had also given its node no spares for the copies of its checkpoints, which it would have failed on next. |
+
+### A fault every 30 s, again
+
+Six one-core machines, as [above](#on-separate-machines). Vehicles on zones took 77 and 83 s when calm, and 172 and 179 s under faults: **2.2 times**, against 1.5.
+The loop on diagrams took 436 s when calm. Under faults it stood at 2.7e10 of 3.24e10 states from 300 s until the run was ended at 480 s.
+It had saved no checkpoint since 277 s. Each repair spreads the lost shards over more owners' files of that checkpoint, so loads grew from 2 to 13 s. And the spacing took a load's time for the cost of a checkpoint, which put the next ever further off.
+The time of the whole repair now counts as work at risk, so a long one is followed by a checkpoint.
+LOOPRESULT
+
+**Writing sets faster cannot reach 1.5.** In a profile of zones, checkpoints took 8% of the samples. Half of that was the compressor, and only a twenty-fifth `ZoneSet.write`.
+
+| Option | Result |
+|---|---|
+| A quicker level of the compressor | Zones: 6.7 ns a byte and 38% of the size at level 1; 4.9 ns and 50% at -3; 4.2 ns and 72% at -7. Not taken. |
+| Write plain files, and compress the copies afterwards (commit 28db1e25) | Zones held for 0.29, 0.48 and 0.78 s, against 0.32, 0.48 and 1.26. Diagrams held for 1.5 s in all, against 1.2. The node's own files are 2.6 to 5.5 times as large. Taken out again. |
+
+The limit, from the run of 172 s against 80: two pauses took 8 s each to notice, four repairs 20 s, and the checkpoints 11 s. The other 45 s are work done again, and one or two of six owners missing for most of the time.
+With checkpoints and repairs that took no time at all, it would still have taken 141 s, or 1.8 times.

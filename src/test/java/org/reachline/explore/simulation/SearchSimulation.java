@@ -103,9 +103,9 @@ final class SearchSimulation {
                 free ? 0 : Integer.MAX_VALUE,
                 timeline.delayNanos(100),
                 timeline.delayNanos(1000),
-                // Simulated work takes no processor time, so no speed shows, and no group that is judged gains.
+                // Simulated work takes no processor time, so no speed would show and no group would gain.
                 0,
-                seed % 16 == 9 ? TimeUnit.SECONDS.toNanos(2) : Long.MAX_VALUE,
+                Long.MAX_VALUE,
                 Integer.MAX_VALUE,
                 seed % 3 == 0 ? 0 : SearchLimits.DEFAULT.forwardPathNanos(),
                 Long.MAX_VALUE);

@@ -1,5 +1,6 @@
 package org.reachline.explore.simulation;
 
+import org.reachline.explore.group.SearchLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -394,7 +395,17 @@ class SimulationTest {
     }
 
     @Test
-    void aSeedReplaysExactly() {
+void everyAnswerIsRightThoughGroupsFindThatTheyGainNothing() {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 16; seed++) {
+        SearchSimulation world = new SearchSimulation(seed, taskOf(seed), 0, 2 + (int) (seed % 5));
+        world.limits = new SearchLimits(1 << 8, 1 << 20, 4, Integer.MAX_VALUE, 0, 100_000_000, 0, 1_000_000_000, Integer.MAX_VALUE, 0, Long.MAX_VALUE);
+        world.run();
+        assertRight(world);
+    }
+}
+
+@Test
+void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
             SearchSimulation first = simulate(seed);
             SearchSimulation second = simulate(seed);

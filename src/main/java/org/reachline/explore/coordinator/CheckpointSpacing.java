@@ -67,7 +67,7 @@ final class CheckpointSpacing {
      * The search has outlasted a fault with most of its tables.
      *
      * @param loadNanos how long the lost shards took to load. A checkpoint takes at most about as long.
- * @param refireNanos how long the rest of the repair took. Both grow with each repair until a checkpoint comes, since the lost shards then lie in the files of ever more owners.
+     * @param refireNanos how long the rest of the repair took. Both grow with each repair until a checkpoint comes, since the lost shards then lie in the files of ever more owners.
      * @param unsavedNanos for how long it had searched since its last checkpoint
      */
     void recordRepaired(long loadNanos, long refireNanos, long unsavedNanos, long nowNanos) {

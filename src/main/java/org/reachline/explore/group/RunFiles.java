@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
 import org.reachline.explore.shard.SpillFiles;

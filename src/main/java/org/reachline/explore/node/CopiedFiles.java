@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.UnaryOperator;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;

@@ -1,6 +1,5 @@
 package org.reachline.explore.worker;
 
-import org.reachline.explore.shard.ShardSnapshots;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.function.LongSupplier;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
-import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardSnapshots;
 
 /**
@@ -48,8 +46,8 @@ final class CheckpointWriter {
         this.log = log;
         this.snapshot = snapshot;
         unlogged = Iterators.transform(shards.takeUnlogged(), BatchFile::uncompressed);
-batches = shards.snapshot(batch -> BatchFile.of(batch, copied));
-inPlaceOfLog = Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed);
+        batches = shards.snapshot(batch -> BatchFile.of(batch, copied));
+        inPlaceOfLog = Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed);
         withoutLog = log.broken();
         this.threads = threads;
         this.owners = owners;

@@ -511,8 +511,10 @@ class SchedulingTest {
         member.furtherUsedBytes = 2L << 30;
         cluster.time.pass(5_000);
         if (pausedFirst) {
-            member.pause(HOUR_MILLIS); cluster.time.pass(4_000); }
-assertThat(cluster.attempts).hasSize(1);
+            member.pause(HOUR_MILLIS);
+            cluster.time.pass(4_000);
+        }
+        assertThat(cluster.attempts).hasSize(1);
 
         if (cutOff) {
             cluster.cuts.add(new Simulation.Link(member, cluster.node(cluster.catalog.leader())));
@@ -525,22 +527,22 @@ assertThat(cluster.attempts).hasSize(1);
     }
 
     @Test
-void aPausedMemberIsGivenUpWithinNineSecondsWhateverItHolds() {
-    Simulation cluster = Simulation.settled(8);
-    SimulatedNode member = cluster.nodes.getLast();
-    cluster.submit("ann", spread(8), tasks(0, 1, 1e9));
-    cluster.time.pass(10_000);
-    member.furtherUsedBytes = 2L << 30;
-    cluster.time.pass(5_000);
+    void aPausedMemberIsGivenUpWithinNineSecondsWhateverItHolds() {
+        Simulation cluster = Simulation.settled(8);
+        SimulatedNode member = cluster.nodes.getLast();
+        cluster.submit("ann", spread(8), tasks(0, 1, 1e9));
+        cluster.time.pass(10_000);
+        member.furtherUsedBytes = 2L << 30;
+        cluster.time.pass(5_000);
 
-    member.pause(HOUR_MILLIS);
-    cluster.time.pass(9_000);
+        member.pause(HOUR_MILLIS);
+        cluster.time.pass(9_000);
 
-    assertThat(cluster.attempts.getLast().spec.members()).hasSize(7);
-}
+        assertThat(cluster.attempts.getLast().spec.members()).hasSize(7);
+    }
 
-@Test
-void theSurvivorsOfAGroupKeepTheirPlaces() {
+    @Test
+    void theSurvivorsOfAGroupKeepTheirPlaces() {
         Simulation cluster = Simulation.settled(30);
         cluster.submit("ann", spread(20), tasks(0, 1, 1e9));
         cluster.time.pass(10_000);

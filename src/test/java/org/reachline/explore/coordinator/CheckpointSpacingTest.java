@@ -59,15 +59,15 @@ class CheckpointSpacingTest {
     }
 
     @Test
-void aRepairWhoseLoadTookLongIsFollowedByACheckpoint() {
-    CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> true, 0);
-    spacing.recordRepaired(12 * SECOND, 4 * SECOND, SECOND, 0);
+    void aRepairWhoseLoadTookLongIsFollowedByACheckpoint() {
+        CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> true, 0);
+        spacing.recordRepaired(12 * SECOND, 4 * SECOND, SECOND, 0);
 
-    assertThat(spacing.isDue(false, true, 0)).isTrue();
-}
+        assertThat(spacing.isDue(false, true, 0)).isTrue();
+    }
 
-@Test
-void oneCheckpointThatAPauseHeldUpDoesNotPutOffTheNext() {
+    @Test
+    void oneCheckpointThatAPauseHeldUpDoesNotPutOffTheNext() {
         CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> true, 0);
         spacing.recordRepaired(SECOND, 0, 0, 0);
         spacing.recordSaved(12 * SECOND, 0);

@@ -54,19 +54,30 @@ class GroupSizeTest {
     }
 
     @Test
-void aShortSearchIsNotBalancedAnew() {
-    for (long seed = 0; seed < 4; seed++) {
-        SearchSimulation world = worldOf(seed, 4, Long.MAX_VALUE, Duration.ofMinutes(5).toNanos());
-        world.awaitRightOutcome(world.startCalmly(world.peers, List.of()));
+    void aShortSearchIsNotBalancedAnew() {
+        for (long seed = 0; seed < 4; seed++) {
+            SearchSimulation world =
+                    worldOf(seed, 4, Long.MAX_VALUE, Duration.ofMinutes(5).toNanos());
+            world.awaitRightOutcome(world.startCalmly(world.peers, List.of()));
 
-        assertThat(world.coverage.reached).doesNotContain(Coverage.Feature.SURVEYED, Coverage.Feature.SHRANK);
+            assertThat(world.coverage.reached).doesNotContain(Coverage.Feature.SURVEYED, Coverage.Feature.SHRANK);
+        }
     }
-}
 
-private static SearchSimulation worldOf(long seed, int statesPerOwner, long gainlessNanos, long settlingNanos) {
+    private static SearchSimulation worldOf(long seed, int statesPerOwner, long gainlessNanos, long settlingNanos) {
         SearchSimulation world = new SearchSimulation(seed, GRID, 0, 3);
         world.limits = new SearchLimits(
-                1 << 16, 1 << 16, 4, 4, 0, Duration.ofSeconds(1).toNanos(), settlingNanos, gainlessNanos, 6, 0, Long.MAX_VALUE);
+                1 << 16,
+                1 << 16,
+                4,
+                4,
+                0,
+                Duration.ofSeconds(1).toNanos(),
+                settlingNanos,
+                gainlessNanos,
+                6,
+                0,
+                Long.MAX_VALUE);
         world.space = new SmallSpace(
                 new PackedSpace(GRID, new PackedGraphs(GRID, Store.NONE), new WorkLimits(8, 256)),
                 statesPerOwner,

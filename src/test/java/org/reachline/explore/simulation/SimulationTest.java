@@ -1,6 +1,5 @@
 package org.reachline.explore.simulation;
 
-import org.reachline.explore.group.SearchLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -20,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
+import org.reachline.explore.group.SearchLimits;
 import org.reachline.model.task.Task;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
@@ -395,17 +395,28 @@ class SimulationTest {
     }
 
     @Test
-void everyAnswerIsRightThoughGroupsFindThatTheyGainNothing() {
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 16; seed++) {
-        SearchSimulation world = new SearchSimulation(seed, taskOf(seed), 0, 2 + (int) (seed % 5));
-        world.limits = new SearchLimits(1 << 8, 1 << 20, 4, Integer.MAX_VALUE, 0, 100_000_000, 0, 1_000_000_000, Integer.MAX_VALUE, 0, Long.MAX_VALUE);
-        world.run();
-        assertRight(world);
+    void everyAnswerIsRightThoughGroupsFindThatTheyGainNothing() {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 16; seed++) {
+            SearchSimulation world = new SearchSimulation(seed, taskOf(seed), 0, 2 + (int) (seed % 5));
+            world.limits = new SearchLimits(
+                    1 << 8,
+                    1 << 20,
+                    4,
+                    Integer.MAX_VALUE,
+                    0,
+                    100_000_000,
+                    0,
+                    1_000_000_000,
+                    Integer.MAX_VALUE,
+                    0,
+                    Long.MAX_VALUE);
+            world.run();
+            assertRight(world);
+        }
     }
-}
 
-@Test
-void aSeedReplaysExactly() {
+    @Test
+    void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
             SearchSimulation first = simulate(seed);
             SearchSimulation second = simulate(seed);

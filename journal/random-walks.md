@@ -81,6 +81,80 @@ The last three rows differ by no more than seeds do. What is still missed now an
 I first blamed the rarity of the states for the missing `packer.cycle`. Most of it was credit: loops that a `fair` line rules out had used it up.
 A steady walk also seldom matched its landmark while six equal baths fired in a random order at one moment.
 
+## One failure in forty modes
+
+A bug mostly fails its requirement in every mode, and no proof can close such a verdict. The walks found it in a few modes, by luck, and the check then spent its 60 s on the others.
+
+`FailureSpread` now aims walks at each open question whose name has failed elsewhere. It either follows the failure in a neighbouring mode and switches as soon as it can, or starts in the question's own mode with
+the failure's habits. Half of the time those are read off the failure's path (`PathHabits`): each transition repeats the last choice that the path made for it. That also serves failures that a proof or another node has found.
+For an equal station, the indexes in the names are exchanged. An aimed walk pays for its own searches, a success costs no share of the work, and a round that finds a new failure is not counted.
+These parts were measured only together.
+
+| Full plant, bug | Failures after the first slice, two seeds | With aimed walks | The most that any run found |
+|---|---|---|---|
+| Resin plant, a pump against a closed valve (1 ms) | 2, 12 | 12, 12 | 12 |
+| Resin plant, a missing `rare` | 34, 80 | 127, 110 | 127 |
+| Bottling, a short refill | 49, 74 | 180, 178 | 180 |
+| Cluster tool, a pod's door after the 25th wafer (1 ms) | 14, 11 | 40, 40 | 40 |
+| Cluster tool, a missing `rare` | 73, 14 | 170, 170 | 170 |
+| Packaging, a threshold too high | 130, 151 | 291, 291 | 291 |
+| Factory, a short watchdog | 256, 254 | 343, 369 | 429 |
+
+I considered replaying the failure as a script, firing by firing. Other timers reorder the steps, and one cycle more or less puts the race at the wrong occasion. Habits have neither problem.
+
+It does not end the 60 s for every bug. The factory with the short watchdog still has 261 `live` and home-state verdicts that neither a walk nor a proof decides.
+
+**Replay.** A `leads to` was checked by following its trace five or six times, each time testing every move against all transitions, and fairness listed the steps of every state, also before the loop.
+Now each move is tested once, a move without a wait skips the search for the last moment, and a board has one interpreter. The failures of a round are replayed side by side.
+
+## Near misses
+
+Of 102 planted bugs in six plants, 25 were missed by some first slices. Eighteen of those, with 20 seeds each, were the test below. Two runs of one setting differ by about 15, so only the last rows are sure gains.
+
+| Setting | Found, of 360 |
+|---|---|
+| Before, with 100 moves for each transition | 216 |
+| *Leads:* go on from the fullest place, the nearest lost event or timeout, and each new pair of a firing and a marked place | 203 |
+| The same without the pairs | 211 |
+| And walks in which most operators act only at rest | 221 |
+| Those walks without leads | 214 |
+| 400 moves for each transition, nothing else | 304 |
+| That with leads and lazy operators | 328 |
+
+- The pairs are the novelty search of planning. They gained nothing here, and are gone.
+- An operator's `stop` button fired within a minute in seven walks of eight, so buffers stayed empty. That was why the packaging line hid its bugs.
+- Leads reach their extremes quickly: 48 cases on a pallet, 25,000 moves deep. What failed at first was the last step. A switch resets stopped clocks, which looked like an event that came just in time.
+  And habits that toss a coin do not keep what the near miss had right. With habits read off the path and a few of them flipped, the full line's race at the scale was found in 37 of 40 slices, against 20 without leads.
+- The plain gain was more work for plants with few modes. Their bugs lie as deep as a large plant's, and the limit of 1e6 moves stays.
+
+On twelve seeds that were not used above, the first slice missed its bug in 113 of 1,224 runs before, and in 29 after. Of the full-size plants only one bug is still missed, in 4 runs of 12:
+a missing `fair` behind a pallet that takes 25,000 moves to fill. A baggage hall was written beforehand and kept out of all tuning. Its seven bugs were found in all 210 first slices, before and after.
+
+## Speed
+
+A first slice on the factory makes 690,000 steps and 11,000 switches in 4,800 walks, and skips through 250,000 more moves unwatched. These times are from a quiet machine, three runs of five slices each.
+
+| First slice | Before | After |
+|---|---|---|
+| Clean, one core, cold and warm | 1.6-1.9 s, 0.64-1.03 s | 1.7-2.0 s, 0.67-0.78 s |
+| Clean, eight cores, cold and warm | 1.6-1.9 s, 0.73-0.90 s | 0.9-1.05 s, 0.28-0.38 s |
+| A short watchdog, eight cores, cold | 2.5-3.1 s for 258 failures | 1.5-1.9 s for 328 |
+
+The gain is from dealing the modes out among four series, which share their findings between rounds. **On one core there is none.** Flat arrays, tables shared among modes and unwatched beginnings
+each changed the time by less than the noise, and the leads take what they saved.
+
+The limit: a step takes about 1 microsecond. Updating the agenda is 14% of it, drawing and firing the step 12%, the watches 25%, switches 18% and the searches for `live` 14%. No method has over 10%.
+Walks without any watch made 2.6e6 moves a second, so free watches would gain 2.6 times at most. In a new process, compiling costs as much as the slice. Only fewer walks would make a check much cheaper.
+
+More failures in the first round made `--fail-fast` slower, 1.9 s against 1.4, since the job replayed them all before it stopped. A series now ends its round at its first failure, and the job posts the shortest finding first.
+On three busy cores without the start cache, five runs each took 2.7-3.3 s at first, 3.0-3.9 s with the further failures, and 2.6-3.1 s with this. The quiet machine was not free to repeat its figure.
+
+## Idle machines
+
+Once a job that needs its deciders has had no verdict for 3 s, it asks for one slice with another seed, as a task that gets only idle cores. The task carries all that is known, so it walks only for what is open.
+Each answer asks for two more, up to 16 at once, and 24 without a verdict end it. So a busy cluster holds one waiting task for such a job, and never runs it. On three nodes of one core, the two idle ones walked beside the proofs of the full cluster tool.
+No planted bug needed them, so their gain is not measured. On one machine the proofs hold all threads while they run, even those that they do not use.
+
 ## Wrong guesses
 
 - I took the climb's stall for a lack of memory in the habits. Most of it was cost: the record lay thousands of moves deep, and each try followed that
@@ -102,7 +176,7 @@ None of these gives a wrong answer: the question stays open.
 - A `leads to` whose side has a temporal operator is not watched. Nor are the warnings `switch_only` and `zero_time_cycle`.
 - A walk takes a switch only at the moments of its edges. A wait that is long only because a switch that keeps no running clock comes late is not met.
 - Of a step with very many completions, only the first 1,024 can be drawn.
-- One bug can fail over 400 verdicts. Their traces together then pass a result's limit, and the last ones are left out.
+- One bug can fail over 400 verdicts, or have traces of 30,000 moves. Together they then pass a result's limit of 250,000 moves, and the longest are left out.
 
 ## An independent test
 

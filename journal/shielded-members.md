@@ -62,6 +62,8 @@ The same simulated night, in seconds:
 | 8 | 140, 139 | 203, 180 | 144, 135 |
 | 16 | 105, 106 | 122, 118 | 107, 101 |
 
+On eight real processes with five members, 20 revisions kept all eight busy, and one search had the three other nodes and two members.
+
 | Option | Why not |
 |---|---|
 | A task gets all members once it has run elsewhere for some seconds | A search that has grown is what crashes nodes. Any wait would only be fitted to the moment at which a test crashes them. |

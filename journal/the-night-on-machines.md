@@ -46,7 +46,7 @@ So the median pays for the night. On few cores the same rule puts the faulty rev
 | The store | Sixteen revisions wrote 330 values, nine tenths of them under 50 kB. Small values live on 32 nodes, so a node has no more links for them in a larger cluster. **Not measured:** each of those 32 will then serve about 250 nodes, not 45. |
 | A revision's proofs have one core | A clean one needs about 10 s. It shows only in what a faulty one has decided after 60 s. |
 
-On 400 machines no revision waits, so the night should be like the second row: 80 to 95 s, and up to a minute more if a fault hits the driver of a slow faulty revision. That is a forecast.
+On 400 machines no revision waits, so the night should be like the second row: 80 to 95 s, and up to a minute more if a fault hits the driver of a slow faulty revision. That is a forecast. Idle nodes have since come to walk for open verdicts, which these runs lacked.
 
 ## A spare core that was passed round
 

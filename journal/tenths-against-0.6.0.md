@@ -23,7 +23,7 @@ A quiet machine of 32 cores, empty stores, the builds in turn. The nights of 100
 | 59 models with known answers, geometric mean | 1 thread | 1 | 1.06 in processor time |
 
 **So the aim is missed in the last three rows.** The lone revision is no slower, but fills its idle cores with the trial and with further compositions. The medium night was not profiled.
-Four of the 59 are tiny nets with a timer of a day and an `anytime` window that closes. Composition used to refuse those at once. Since 16aa0776 it has the first turn, which adds 2 s to their 3.
+Four of the 59 are tiny nets with an `anytime` window that closes. Composition used to refuse those at once. With 16aa0776 it got the first turn, which added 2 s to their 3. With the search first, the four take 0.93 to 1.06 times the processor time of 0.6.0, in one run each. Doing so for all such small nets cost one with short timers its reuse of modules, so it holds only if the clocks count to 1,000 in all. The table is from before that.
 
 ## The JVM's options
 

@@ -9,7 +9,6 @@ import org.reachline.compose.relation.ConfigurationRelations;
 import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Configuration;
 import org.reachline.model.State;
-import org.reachline.model.Transition;
 
 /**
  * One configuration, ready for work on sets. Its sets hold <em>moments</em>: the states of the graph, and the states
@@ -31,10 +30,7 @@ record SymbolicConfiguration(
         List<MarkedPlaces> marked) {
     /** Whether an {@code anytime} transition has a window that closes. A step can then be possible early in a wait, and none at its end. */
     boolean canMissSteps() {
-        return configuration.transitions().stream()
-                .filter(Transition::anytime)
-                .flatMap(transition -> transition.takes().stream())
-                .anyMatch(Transition.Take::hasDeadline);
+        return configuration.canMissSteps();
     }
 
     int[] vectorOf(State state) {

@@ -24,6 +24,14 @@ public record Configuration(
         return new Configuration(name, places, transitions, others, instances, location);
     }
 
+    /** Whether the window of an {@code anytime} transition closes, so that a wait can pass it by. */
+    public boolean canMissSteps() {
+        return transitions.stream()
+                .filter(Transition::anytime)
+                .flatMap(transition -> transition.takes().stream())
+                .anyMatch(Transition.Take::hasDeadline);
+    }
+
     public Configuration withTransitions(List<Transition> others) {
         return new Configuration(name, places, others, invariants, instances, location);
     }

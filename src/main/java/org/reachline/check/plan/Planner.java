@@ -17,16 +17,19 @@ import org.reachline.check.Result;
 import org.reachline.check.RunRole;
 import org.reachline.check.TaskRun;
 import org.reachline.check.deciding.Deciders;
+import org.reachline.check.deciding.QuickCounts;
 import org.reachline.compose.Composer;
 import org.reachline.decide.Decider;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.CheckOptions.Method;
+import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.ThreadPools;
@@ -56,6 +59,9 @@ public final class Planner implements AutoCloseable {
 
     /** A result waits no longer for a silent store. */
     private static final long REWIRED_WAIT_SECONDS = 2;
+
+    /** With clocks that count less far, a small net is composed well within the first turn, and its modules can then be reused. */
+    private static final long LONG_CLOCK_RANGE = 1_000;
 
     private final MemoryPool memory;
     private final StoredResults results;
@@ -156,13 +162,25 @@ public final class Planner implements AutoCloseable {
         if (!mayShareResults(options)) {
             return Optional.empty();
         }
-        TaskProfile profile = TaskProfile.of(CanonicalTask.decode(task));
+        Task decoded = CanonicalTask.decode(task);
+        TaskProfile profile = TaskProfile.of(decoded);
         RaceTerms terms = new RaceTerms(
                 profile.clockRange() > 0,
                 profile.claims(),
-                history.forecast(profile).orElse(null),
+                history.forecast(profile)
+                        .or(() -> guessFor(decoded.model(), profile))
+                        .orElse(null),
                 profile.line(task.length));
         return Optional.of(new PlannedRace(terms, took -> history.record(profile, took)));
+    }
+
+    /** A small net with long timers and an {@code anytime} window that closes is mostly searched in moments, where a composition uses up its first turn. */
+    private static Optional<Forecast> guessFor(Model model, TaskProfile profile) {
+        return model.configurations().stream().anyMatch(Configuration::canMissSteps)
+                        && QuickCounts.isSmall(model)
+                        && profile.clockRange() >= LONG_CLOCK_RANGE
+                ? Optional.of(new Forecast(false, Estimate.UNKNOWN.cpuMillis(), 1))
+                : Optional.empty();
     }
 
     /**

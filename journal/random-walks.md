@@ -102,14 +102,15 @@ These parts were measured only together.
 
 I considered replaying the failure as a script, firing by firing. Other timers reorder the steps, and one cycle more or less puts the race at the wrong occasion. Habits have neither problem.
 
-It does not end the 60 s for every bug. The factory with the short watchdog still has 261 `live` and home-state verdicts that neither a walk nor a proof decides.
+It does not end the 60 s for every bug. The factory with the short watchdog still has 261 `live` and home-state verdicts that neither a walk nor a proof decides,
+and within that time on three busy cores only 9 failures of its rarest `leads to` were found, against 36 before. The cause was not traced.
 
 **Replay.** A `leads to` was checked by following its trace five or six times, each time testing every move against all transitions, and fairness listed the steps of every state, also before the loop.
 Now each move is tested once, a move without a wait skips the search for the last moment, and a board has one interpreter. The failures of a round are replayed side by side.
 
 ## Near misses
 
-Of 102 planted bugs in six plants, 25 were missed by some first slices. Eighteen of those, with 20 seeds each, were the test below. Two runs of one setting differ by about 15, so only the last rows are sure gains.
+Of 102 faulty models, from six plants at up to three sizes, 25 were missed by some first slices. Eighteen of those, with 20 seeds each, were the test below. Two runs of one setting differ by about 15, so only the last rows are sure gains.
 
 | Setting | Found, of 360 |
 |---|---|
@@ -122,7 +123,7 @@ Of 102 planted bugs in six plants, 25 were missed by some first slices. Eighteen
 | That with leads and lazy operators | 328 |
 
 - The pairs are the novelty search of planning. They gained nothing here, and are gone.
-- An operator's `stop` button fired within a minute in seven walks of eight, so buffers stayed empty. That was why the packaging line hid its bugs.
+- An operator's `stop` button was pressed within two minutes in seven walks of eight (reasoned), so buffers stayed empty.
 - Leads reach their extremes quickly: 48 cases on a pallet, 25,000 moves deep. What failed at first was the last step. A switch resets stopped clocks, which looked like an event that came just in time.
   And habits that toss a coin do not keep what the near miss had right. With habits read off the path and a few of them flipped, the full line's race at the scale was found in 37 of 40 slices, against 20 without leads.
 - The plain gain was more work for plants with few modes. Their bugs lie as deep as a large plant's, and the limit of 1e6 moves stays.
@@ -140,8 +141,8 @@ A first slice on the factory makes 690,000 steps and 11,000 switches in 4,800 wa
 | Clean, eight cores, cold and warm | 1.6-1.9 s, 0.73-0.90 s | 0.9-1.05 s, 0.28-0.38 s |
 | A short watchdog, eight cores, cold | 2.5-3.1 s for 258 failures | 1.5-1.9 s for 328 |
 
-The gain is from dealing the modes out among four series, which share their findings between rounds. **On one core there is none.** Flat arrays, tables shared among modes and unwatched beginnings
-each changed the time by less than the noise, and the leads take what they saved.
+The gain is from dealing the modes out among four series, which share their findings between rounds. **On one core there is none.** Flat arrays and unwatched beginnings were timed only together with the leads, which add work.
+Sharing the tables among modes changed the warm time by less than the noise.
 
 The limit: a step takes about 1 microsecond. Updating the agenda is 14% of it, drawing and firing the step 12%, the watches 25%, switches 18% and the searches for `live` 14%. No method has over 10%.
 Walks without any watch made 2.6e6 moves a second, so free watches would gain 2.6 times at most. In a new process, compiling costs as much as the slice. Only fewer walks would make a check much cheaper.

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.proof.cover.PathQuery;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
@@ -62,6 +63,9 @@ final class ModeCluster {
     private final Reads faults;
     private final Map<Optional<ProgressProofs.AllPaths>, ProgressProofs> progressProofs = new ConcurrentHashMap<>();
     private final Map<Effort, Supplier<RunOutProofs>> runOutProofs = new ConcurrentHashMap<>();
+    /** Whether a search for paths, which never ends early, has had room for the whole line. */
+    private volatile boolean lineFits;
+
     private Lemmas reviewed = Lemmas.NONE;
     private final List<Excess> excesses = new CopyOnWriteArrayList<>();
 
@@ -117,6 +121,11 @@ final class ModeCluster {
                 .collect(Collectors.toSet());
     }
 
+    /** Returns the effort to spend on slices. The largest cost more than a line that fits, and show less. */
+    Effort onSlices(Effort effort) {
+        return effort == Effort.ALL && lineFits ? Effort.LARGE_LINE : effort;
+    }
+
     boolean isWholeLine(Rung rung) {
         return rung.stations().equals(graph.stations);
     }
@@ -152,9 +161,7 @@ final class ModeCluster {
                 rung,
                 watch.elapsed().toMillis(),
                 answer);
-        if (answer.isEmpty()) {
-            excesses.add(new Excess(kind, rung));
-        }
+        if (answer.isEmpty()) { excesses.add(new Excess(kind, rung)); } else if (isWholeLine(rung) && kind == PathQuery.class) { lineFits = true; }
         return answer;
     }
 

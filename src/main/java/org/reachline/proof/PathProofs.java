@@ -68,7 +68,7 @@ final class PathProofs {
             });
         }
         List<Runnable> work = new ArrayList<>();
-        formulas.forEach(goal -> work.add(() -> attemptOn(goal, own -> cluster.rungs.slices(own, effort))));
+        formulas.forEach(goal -> work.add(() -> attemptOn(goal, own -> cluster.rungs.slices(own, cluster.onSlices(effort)))));
         work.add(() -> attemptOnEachStation(builtIn()));
         return work;
     }

@@ -68,7 +68,8 @@ final class ProgressProofs {
 
     /** Proves all that an effort allows for a question about some stations, and returns itself. */
     ProgressProofs provedFor(BitSet stations, Effort effort) {
-        proveOnce(List.of(effort == Effort.ALL), () -> ProgressGoal.attemptsIn(cluster, effort));
+        Effort onSlices = cluster.onSlices(effort);
+ proveOnce(List.of(onSlices == Effort.ALL), () -> ProgressGoal.attemptsIn(cluster, onSlices));
         if (effort != Effort.LEMMAS) {
             StationGraph.both(stations, cluster.graph.deep).stream()
                     .forEach(buffer -> proveOnce(
@@ -97,7 +98,7 @@ final class ProgressProofs {
             gaining = false;
             for (Attempt attempt : round % 2 == 0 ? inOrder : inOrder.reversed()) {
                 List<ProgressLemma> given = lemmasFor(attempt.slice()).stream()
-                        .filter(lemma -> !lemma.goal().equals(attempt.goal()))
+                        .filter(lemma -> !lemma.goal().equals(attempt.goal()) && !cluster.isWholeLine(attempt.slice()))
                         .toList();
                 if (!isTotal(lemmas.get(attempt)) && !given.equals(tried.put(attempt, given))) {
                     Optional<ProgressLemma> found = prove(attempt, given).filter(lemma -> isNews(attempt, lemma));
@@ -146,18 +147,19 @@ final class ProgressProofs {
         int goal = builder.signal(attempt.goal().steps()).orElseThrow();
         int state = builder.fact(_ -> attempt.goal().state(), false);
         List<Fires> operators = new ArrayList<>();
+        boolean sorted = cluster.isWholeLine(rung) && given.isEmpty();
         RegionQuery query;
         if (paths == null) {
             addSurePaths(builder, given).forEach(lemma -> operators.add(lemma.operators()));
             query = new RegionQuery(
-                    observables.size(), goal, state, null, addOperators(builder, attempt, operators), NONE);
+                    observables.size(), goal, state, null, addOperators(builder, attempt, operators), NONE, sorted);
         } else {
             if (paths.acrossRestarts) {
                 builder.have(CoverBuilder.Switches.ALL);
             }
             FairSignals lines = withLemmas(FairLines.signalsIn(builder, paths.fairness), builder, given);
             query = new RegionQuery(
-                    observables.size(), goal, state, lines, List.of(), builder.mark(paths.switches::contains));
+                    observables.size(), goal, state, lines, List.of(), builder.mark(paths.switches::contains), sorted);
         }
         Cover cover = builder.build();
         return cluster.ask(cover, query, rung).map(regions -> {
@@ -189,11 +191,9 @@ final class ProgressProofs {
     /** Adds each operator's transition to a list, and returns their signals. A path that needed a fault would let the opponent have it too. */
     private List<Integer> addOperators(CoverBuilder builder, Attempt attempt, List<Fires> operators) {
         List<Integer> signals = new ArrayList<>();
-        attempt.slice().stations().stream()
-                .boxed()
-                .flatMap(station -> cluster.line.anytimeTransitionsOf(station).stream()
-                        .filter(step -> cluster.isOperators(step, station)))
-                .forEach(operator -> builder.signal(operator).ifPresent(signal -> {
+        List<Fires> steps = attempt.slice().stations().stream() .boxed() .flatMap(station -> cluster.line.anytimeTransitionsOf(station).stream() .filter(step -> cluster.isOperators(step, station))).toList();
+        // One signal for all keeps equal stations alike.
+        (cluster.isWholeLine(attempt.slice()) && steps.size() > 1 ? List.of(Fires.anyOf(steps)) : steps).forEach(operator -> builder.signal(operator).ifPresent(signal -> {
                     operators.add(operator);
                     signals.add(signal);
                 }));

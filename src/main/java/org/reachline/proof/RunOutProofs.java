@@ -85,7 +85,7 @@ final class RunOutProofs {
         return Stream.concat(Stream.of(new BitSet()), buffers)
                 .map(exact -> cluster.rungs
                         .rung("", exact, slice, 1, WORK_PER_STATION)
-                        .forProgress(effort))
+                        .forProgress(cluster.onSlices(effort)))
                 .distinct();
     }
 

@@ -30,12 +30,6 @@ final class Rungs {
         this.graph = graph;
     }
 
-    /** Returns all rungs for a question that reads some stations. */
-    List<Rung> all(BitSet own, Effort effort) {
-        return Stream.concat(slices(own, effort).stream(), lines(own, effort).stream())
-                .toList();
-    }
-
     /** The first has just the question's own stations. Several large ones are too many to have exactly. */
     List<Rung> slices(BitSet own, Effort effort) {
         return slices(both(own, graph.composite).cardinality() > 1 ? without(own, graph.composite) : own, own, effort);
@@ -47,11 +41,11 @@ final class Rungs {
         Set<Rung> rungs = new LinkedHashSet<>();
         if (effort.hasLemmas()) {
             slices.forEach(slice -> addSlice(without(exact, graph.counting), slice, own, effort, rungs));
-            slices.forEach(slice -> addSlice(exact, slice, own, effort, rungs));
-        }
+            slices.forEach(slice -> addSlice(union(without(exact, graph.counting), graph.copiesOf(exact)), slice, own, effort, rungs));
+ slices.forEach(slice -> addSlice(exact, slice, own, effort, rungs)); }
         slices.forEach(slice -> addSlice(union(exact, graph.counting), slice, own, effort, rungs));
         if (effort.hasLemmas()) {
-            slices.forEach(slice -> addSlice(union(exact, graph.copiesOf(exact)), slice, own, effort, rungs));
+            
             slices.forEach(slice -> addSlice(union(exact, graph.composite), slice, own, effort, rungs));
         }
         return List.copyOf(rungs);
@@ -91,6 +85,7 @@ final class Rungs {
         if (effort.hasLemmas()) {
             grow(own, graph::withClosestTo, close);
             List.copyOf(close).forEach(slice -> close.add(union(slice, graph.freezing)));
+            close.add(union(running, graph.withThoseReadBy(own), graph.copiesOf(own)));
             close.remove(graph.stations);
             slices.addAll(close);
         }

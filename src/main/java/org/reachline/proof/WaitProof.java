@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.BitSet;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import com.google.common.base.Functions;
@@ -81,7 +82,8 @@ final class WaitProof {
                         family.fairness().rare())) {
             return;
         }
-        List<Rung> rungs = cluster.rungs.all(reads.stations(line, cluster.modes), effort);
+        BitSet own = reads.stations(line, cluster.modes);
+ List<Rung> rungs = Stream.concat(cluster.rungs.slices(own, cluster.onSlices(effort)).stream(), cluster.rungs.lines(own, effort).stream()).toList();
         // A wait that needs an operator has no bound, and it costs much to find that out on a whole line.
         if (effort != Effort.SLICES && !family.fairness().fair().isEmpty()) {
             rungs.forEach(rung -> proveEnding(rung, effort, time));

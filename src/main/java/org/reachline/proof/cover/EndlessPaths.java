@@ -1,5 +1,6 @@
 package org.reachline.proof.cover;
 
+import java.util.function.Function;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -31,7 +32,7 @@ final class EndlessPaths {
     /** The edges that are not yet ruled out from repeating. */
     private final BitSet recurring = new BitSet();
 
-    /** All that the edges within a part have. */
+    /** All that the edges within a part have. A loop may exchange equal stations, so what one of them does counts for each. */
     private record InnerMoves(BitSet signals, BitSet restarted) {}
 
     private EndlessPaths(Arena arena, FairSignals fairness) {
@@ -142,9 +143,19 @@ final class EndlessPaths {
         InnerMoves inner = new InnerMoves(new BitSet(), new BitSet());
         forEachInnerEdge(part, edge -> {
             inner.signals.or(graph.move(edge).signals());
-            inner.restarted.or(graph.move(edge).restarts());
-        });
-        return inner;
+            inner.restarted.or(graph.move(edge).restarts()); });
+        addImages(inner.signals, CoverRenaming::signals);
+        addImages(inner.restarted, CoverRenaming::places);
+        return inner; }
+
+    private void addImages(BitSet some, Function<CoverRenaming, int[]> images) {
+        for (int before = -1; !graph.symmetry.isTrivial() && before != some.cardinality(); ) {
+            before = some.cardinality();
+            for (CoverRenaming swap : graph.symmetry.swaps) {
+                int[] own = images.apply(swap);
+                some.get(0, own.length).stream().forEach(index -> some.set(own[index]));
+            }
+        }
     }
 
     private void forEachInnerEdge(int[] part, IntConsumer action) {

@@ -1,5 +1,6 @@
 package org.reachline.proof.cover;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -18,9 +19,10 @@ import org.reachline.proof.cover.PathFormula.FairSignals;
  * @param fairness null if some path by steps alone must have it. Otherwise each path must, if it keeps these lines and its time diverges.
  * @param operators for some path, the signals of the {@code anytime} steps that it may take
  * @param switches for each path, the mark of the switches that it may take
+ * @param sorted whether one marking may stand for all that differ by an exchange of equal parts. There are then no lemmas, and loops are told apart less well.
  */
 public record RegionQuery(
-        int facts, int signal, int state, @Nullable FairSignals fairness, List<Integer> operators, int switches)
+        int facts, int signal, int state, @Nullable FairSignals fairness, List<Integer> operators, int switches, boolean sorted)
         implements CoverQuery<RegionQuery.Regions> {
     /**
      * Has a split for each mode.
@@ -39,7 +41,7 @@ public record RegionQuery(
 
     @Override
     public Regions answer(CoverSearch search) {
-        CoverGraph graph = search.newGraph(0);
+        CoverGraph graph = search.newGraph(0, sorted ? swapsFor(search) : List.of());
         search.run(graph, _ -> 1);
         Arena arena = new Arena(graph, search);
         BitSet atGoal = arena.where(marking -> graph.holds(state, marking));
@@ -60,6 +62,19 @@ public record RegionQuery(
         return new Regions(splits(arena, game.won.getFirst()), used);
     }
 
+    /** A swap may exchange fair lines among themselves, and rare ones, but nothing else that the query names. */
+    private List<CoverRenaming> swapsFor(CoverSearch search) {
+        CoverStructure.Fixed fixed = new CoverStructure.Fixed(
+                IntStream.concat(IntStream.range(0, facts), IntStream.of(state)).boxed().toList(),
+                Stream.concat(Stream.of(signal), operators.stream()).toList(),
+                List.of());
+        return search.findSwaps(fixed).stream()
+                .filter(swap -> fairness == null
+                        || Stream.of(fairness.fair(), fairness.rare())
+                                .allMatch(lines -> lines.stream().map(swap::signal).allMatch(lines::contains)))
+                .toList();
+    }
+
     private boolean mayTake(CoverMove move) {
         CoverSwitch change = move.change();
         return change == null ? !move.has(signal) : change.marks().get(switches);
@@ -72,8 +87,13 @@ public record RegionQuery(
         arena.reached.stream()
                 .forEach(marking -> values.get(2 * arena.graph.mode(marking) + (sure.get(marking) ? 0 : 1))
                         .add(arena.graph.factsOf(marking).get(0, facts)));
-        List<Split> splits = new ArrayList<>();
         for (int mode = 0; mode < modes; mode++) {
+            for (int image : new Orbit<>(arena.graph.symmetry, mode, (swap, own) -> swap.modes()[own]).members) {
+                values.get(2 * mode).addAll(values.get(2 * image));
+                values.get(2 * mode + 1).addAll(values.get(2 * image + 1));
+            }
+        }
+        List<Split> splits = new ArrayList<>(); for (int mode = 0; mode < modes; mode++) {
             values.get(2 * mode).removeAll(values.get(2 * mode + 1));
             splits.add(new Split(sorted(values.get(2 * mode)), sorted(values.get(2 * mode + 1))));
         }

@@ -117,7 +117,7 @@ public final class Ladder implements Decider {
                     .values());
         }
 
-        /** Invariants are lemmas for the rest, so they come first. In the later passes, a hard one must not hold that up. */
+        /** Invariants are lemmas for the rest, so they come first. In the later passes, a hard one must not hold that up, unless it is a bound, which all else needs. */
         void pass(Effort effort) {
             List<Runnable> work = new ArrayList<>();
             assumptions.forEach(own -> work.add(() -> own.prove(effort)));
@@ -126,7 +126,7 @@ public final class Ladder implements Decider {
                 safety.prove(cluster, effort);
                 time.prove(cluster);
             }));
-            if (!effort.hasLemmas()) {
+            if (!effort.hasLemmas() || !clusters.stream().allMatch(time::isBounded)) {
                 doAll(work);
             }
             safety.postUnenteredModes();

@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import org.reachline.proof.cover.PathQuery;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
@@ -20,6 +19,7 @@ import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.CoverQuery;
 import org.reachline.proof.cover.InterfaceQuery;
+import org.reachline.proof.cover.PathQuery;
 import org.reachline.proof.cover.SafetyQuery;
 import org.reachline.proof.line.Boundaries;
 import org.reachline.proof.line.Boundary;
@@ -161,7 +161,11 @@ final class ModeCluster {
                 rung,
                 watch.elapsed().toMillis(),
                 answer);
-        if (answer.isEmpty()) { excesses.add(new Excess(kind, rung)); } else if (isWholeLine(rung) && kind == PathQuery.class) { lineFits = true; }
+        if (answer.isEmpty()) {
+            excesses.add(new Excess(kind, rung));
+        } else if (isWholeLine(rung) && kind == PathQuery.class) {
+            lineFits = true;
+        }
         return answer;
     }
 

@@ -68,7 +68,8 @@ final class PathProofs {
             });
         }
         List<Runnable> work = new ArrayList<>();
-        formulas.forEach(goal -> work.add(() -> attemptOn(goal, own -> cluster.rungs.slices(own, cluster.onSlices(effort)))));
+        formulas.forEach(goal ->
+                work.add(() -> attemptOn(goal, own -> cluster.rungs.slices(own, cluster.onSlices(effort)))));
         work.add(() -> attemptOnEachStation(builtIn()));
         return work;
     }

@@ -69,7 +69,7 @@ final class ProgressProofs {
     /** Proves all that an effort allows for a question about some stations, and returns itself. */
     ProgressProofs provedFor(BitSet stations, Effort effort) {
         Effort onSlices = cluster.onSlices(effort);
- proveOnce(List.of(onSlices == Effort.ALL), () -> ProgressGoal.attemptsIn(cluster, onSlices));
+        proveOnce(List.of(onSlices == Effort.ALL), () -> ProgressGoal.attemptsIn(cluster, onSlices));
         if (effort != Effort.LEMMAS) {
             StationGraph.both(stations, cluster.graph.deep).stream()
                     .forEach(buffer -> proveOnce(
@@ -191,9 +191,14 @@ final class ProgressProofs {
     /** Adds each operator's transition to a list, and returns their signals. A path that needed a fault would let the opponent have it too. */
     private List<Integer> addOperators(CoverBuilder builder, Attempt attempt, List<Fires> operators) {
         List<Integer> signals = new ArrayList<>();
-        List<Fires> steps = attempt.slice().stations().stream() .boxed() .flatMap(station -> cluster.line.anytimeTransitionsOf(station).stream() .filter(step -> cluster.isOperators(step, station))).toList();
+        List<Fires> steps = attempt.slice().stations().stream()
+                .boxed()
+                .flatMap(station -> cluster.line.anytimeTransitionsOf(station).stream()
+                        .filter(step -> cluster.isOperators(step, station)))
+                .toList();
         // One signal for all keeps equal stations alike.
-        (cluster.isWholeLine(attempt.slice()) && steps.size() > 1 ? List.of(Fires.anyOf(steps)) : steps).forEach(operator -> builder.signal(operator).ifPresent(signal -> {
+        (cluster.isWholeLine(attempt.slice()) && steps.size() > 1 ? List.of(Fires.anyOf(steps)) : steps)
+                .forEach(operator -> builder.signal(operator).ifPresent(signal -> {
                     operators.add(operator);
                     signals.add(signal);
                 }));

@@ -41,11 +41,13 @@ final class Rungs {
         Set<Rung> rungs = new LinkedHashSet<>();
         if (effort.hasLemmas()) {
             slices.forEach(slice -> addSlice(without(exact, graph.counting), slice, own, effort, rungs));
-            slices.forEach(slice -> addSlice(union(without(exact, graph.counting), graph.copiesOf(exact)), slice, own, effort, rungs));
- slices.forEach(slice -> addSlice(exact, slice, own, effort, rungs)); }
+            slices.forEach(slice ->
+                    addSlice(union(without(exact, graph.counting), graph.copiesOf(exact)), slice, own, effort, rungs));
+            slices.forEach(slice -> addSlice(exact, slice, own, effort, rungs));
+        }
         slices.forEach(slice -> addSlice(union(exact, graph.counting), slice, own, effort, rungs));
         if (effort.hasLemmas()) {
-            
+
             slices.forEach(slice -> addSlice(union(exact, graph.composite), slice, own, effort, rungs));
         }
         return List.copyOf(rungs);

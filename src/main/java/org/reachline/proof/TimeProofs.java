@@ -93,6 +93,10 @@ final class TimeProofs {
         return Arrays.stream(line.mode(mode).net().clockStops()).anyMatch(stop -> stop > 0);
     }
 
+    boolean isBounded(ModeCluster cluster) {
+        return cluster.modes.stream().allMatch(this::isBounded);
+    }
+
     private boolean isBounded(int mode) {
         return board.bounded(mode).cardinality() == line.mode(mode).linePlaces().length;
     }

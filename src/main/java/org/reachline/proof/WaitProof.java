@@ -1,9 +1,9 @@
 package org.reachline.proof;
 
-import java.util.BitSet;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import com.google.common.base.Functions;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -83,7 +83,10 @@ final class WaitProof {
             return;
         }
         BitSet own = reads.stations(line, cluster.modes);
- List<Rung> rungs = Stream.concat(cluster.rungs.slices(own, cluster.onSlices(effort)).stream(), cluster.rungs.lines(own, effort).stream()).toList();
+        List<Rung> rungs = Stream.concat(
+                        cluster.rungs.slices(own, cluster.onSlices(effort)).stream(),
+                        cluster.rungs.lines(own, effort).stream())
+                .toList();
         // A wait that needs an operator has no bound, and it costs much to find that out on a whole line.
         if (effort != Effort.SLICES && !family.fairness().fair().isEmpty()) {
             rungs.forEach(rung -> proveEnding(rung, effort, time));

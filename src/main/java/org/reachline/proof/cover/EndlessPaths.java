@@ -1,11 +1,11 @@
 package org.reachline.proof.cover;
 
-import java.util.function.Function;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -143,10 +143,12 @@ final class EndlessPaths {
         InnerMoves inner = new InnerMoves(new BitSet(), new BitSet());
         forEachInnerEdge(part, edge -> {
             inner.signals.or(graph.move(edge).signals());
-            inner.restarted.or(graph.move(edge).restarts()); });
+            inner.restarted.or(graph.move(edge).restarts());
+        });
         addImages(inner.signals, CoverRenaming::signals);
         addImages(inner.restarted, CoverRenaming::places);
-        return inner; }
+        return inner;
+    }
 
     private void addImages(BitSet some, Function<CoverRenaming, int[]> images) {
         for (int before = -1; !graph.symmetry.isTrivial() && before != some.cardinality(); ) {

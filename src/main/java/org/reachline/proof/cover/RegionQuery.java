@@ -1,12 +1,12 @@
 package org.reachline.proof.cover;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.proof.cover.PathFormula.CanReach;
@@ -22,7 +22,13 @@ import org.reachline.proof.cover.PathFormula.FairSignals;
  * @param sorted whether one marking may stand for all that differ by an exchange of equal parts. There are then no lemmas, and loops are told apart less well.
  */
 public record RegionQuery(
-        int facts, int signal, int state, @Nullable FairSignals fairness, List<Integer> operators, int switches, boolean sorted)
+        int facts,
+        int signal,
+        int state,
+        @Nullable FairSignals fairness,
+        List<Integer> operators,
+        int switches,
+        boolean sorted)
         implements CoverQuery<RegionQuery.Regions> {
     /**
      * Has a split for each mode.
@@ -65,13 +71,16 @@ public record RegionQuery(
     /** A swap may exchange fair lines among themselves, and rare ones, but nothing else that the query names. */
     private List<CoverRenaming> swapsFor(CoverSearch search) {
         CoverStructure.Fixed fixed = new CoverStructure.Fixed(
-                IntStream.concat(IntStream.range(0, facts), IntStream.of(state)).boxed().toList(),
+                IntStream.concat(IntStream.range(0, facts), IntStream.of(state))
+                        .boxed()
+                        .toList(),
                 Stream.concat(Stream.of(signal), operators.stream()).toList(),
                 List.of());
         return search.findSwaps(fixed).stream()
                 .filter(swap -> fairness == null
                         || Stream.of(fairness.fair(), fairness.rare())
-                                .allMatch(lines -> lines.stream().map(swap::signal).allMatch(lines::contains)))
+                                .allMatch(lines ->
+                                        lines.stream().map(swap::signal).allMatch(lines::contains)))
                 .toList();
     }
 
@@ -93,7 +102,8 @@ public record RegionQuery(
                 values.get(2 * mode + 1).addAll(values.get(2 * image + 1));
             }
         }
-        List<Split> splits = new ArrayList<>(); for (int mode = 0; mode < modes; mode++) {
+        List<Split> splits = new ArrayList<>();
+        for (int mode = 0; mode < modes; mode++) {
             values.get(2 * mode).removeAll(values.get(2 * mode + 1));
             splits.add(new Split(sorted(values.get(2 * mode)), sorted(values.get(2 * mode + 1))));
         }

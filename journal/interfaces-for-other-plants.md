@@ -47,3 +47,10 @@ The strongly connected parts of fair paths were found on boxed sets, which took 
 | A product of the stations' sizes, to foretell the line's | 1e12 for the tool, whose line has 3e5 markings. Reasoned. |
 
 I expected the tool to fail for its size. It failed for precision first: its interfaces had lost a wafer, and each rung then spent its budget on a claim that was false there.
+
+## Fair loops among sorted markings
+
+A deep buffer's lemmas need the whole line under `fair` and `rare`, which had no symmetry: 2.1 million markings for the full tool. They now have 391,000. A loop of sorted markings may
+exchange stations, so the search of loops counts each restart and each signal for all its images. If no image of a clock restarts in a part, then no real clock of that kind does, and a real path
+meets the marking infinitely often with one of them bounded. The same holds for a fair transition that can fire. Only those swaps are used that map fair lines to fair ones and rare lines to rare ones,
+and that leave the goal, the operators and the buffer's observables alone. Such a search gets no lemmas.

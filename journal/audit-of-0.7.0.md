@@ -26,15 +26,20 @@ That entry's promises are still judged as it says. This one has the new promises
 
 ## Runs
 
-All had six nodes on three cores of a busy machine, and the small workload of seed 701.
+All ran on three cores of a busy machine, with the small workload of seed 701. The first three had six nodes, and the others four. The full size has not been run.
 
 | Seed | Product | Faults | Requests | Jobs that ended with verdicts | Long searches that resumed or were mended | Verdicts shown early | Traces |
 |---|---|---|---|---|---|---|---|
 | 701 | 4d72f6a3 | 18 of 12 kinds, and an upgrade | 5,080 | 76, 9 of them decided | 14 of 50 | 561 | 297 |
 | 702 | From 4d72f6a3 to 5504d7e7 | Given up after 8 | | | | | |
 | 703 | 5504d7e7 | 29 of all kinds, and an upgrade | 13,299 | 143, 10 of them decided | 9 of 13 | 461 | 891 |
+| 704 | 5504d7e7 | 2 wrong clocks | 96 | 5 | | | 35 |
+| 705 | 5504d7e7 | 2 `TERM_COMPOSER`, and an upgrade | 1,523 | 23, 3 of them decided | 2 of 16 | 141 | 81 |
 
-**No run showed a wrong answer, or a lost job or result.** Seven searches were mended, and 87 went on from a checkpoint. All three ended as failures, for these reasons.
+**No run showed a wrong answer, or a lost job or result.** Seven searches were mended, and 90 went on from a checkpoint. The last two runs passed, and the first three failed, for the reasons below.
+
+**No composition went on from a saved count in the first four.** Each was hit before it had worked long enough to save, so `TERM_COMPOSER` now waits for 11 s of work. In 705 both then did.
+By hand, a composition of 551,877,687 states got `TERM` after 11 s, went on on another node, and had the counts and verdicts of a local exploration.
 
 ## What they found
 

@@ -21,6 +21,8 @@ final class Clients implements AutoCloseable {
     /** The owners of the searches among the long jobs have names that start so. */
     static final String SEARCHER = "searcher-";
 
+    static final String COMPOSER = "composer";
+
     private static final int ENGINEERS = 3;
     private static final int LARGE_EXPLORATIONS = 2;
     private static final Duration TIME_TO_END = Duration.ofMinutes(4);
@@ -60,7 +62,7 @@ final class Clients implements AutoCloseable {
         hasLongJobs = true;
         repeatLong(SEARCHER + "zones", (submissions, random) -> watch(submissions.zones(), random));
         repeatLong(SEARCHER + "tenths", (submissions, random) -> watch(submissions.spreadSearch(), random));
-        repeatLong("composer", (submissions, random) -> watch(submissions.composition(), random));
+        repeatLong(COMPOSER, (submissions, random) -> watch(submissions.composition(), random));
         repeatLong("prover", (submissions, random) -> watch(submissions.toDecide(random.nextInt(3) == 0), random));
     }
 

@@ -126,10 +126,23 @@ final class Cluster implements AutoCloseable {
                         == nodes.size());
     }
 
+    /** Waits until the running work of an owner's job has had so much processor time, or the owner has no such job. */
+    void awaitWork(String owner, Duration work, Duration limit) throws InterruptedException {
+        Predicate<JsonNode> hasWorked = list -> list.has("jobs")
+                && list.path("jobs")
+                        .valueStream()
+                        .allMatch(job -> job.at("/progress/cpu_millis").asLong() >= work.toMillis());
+        boolean _ = await("jobs?status=running&owner=" + owner, limit, hasWorked);
+    }
+
     private boolean await(Duration limit, Predicate<JsonNode> isShown) throws InterruptedException {
+        return await("status", limit, isShown);
+    }
+
+    private boolean await(String path, Duration limit, Predicate<JsonNode> isShown) throws InterruptedException {
         long start = System.nanoTime();
         for (int turn = 0; System.nanoTime() - start < limit.toNanos(); turn++) {
-            if (isShown.test(status(turn))) {
+            if (isShown.test(get(path, turn))) {
                 return true;
             }
             Thread.sleep(POLL_PAUSE);
@@ -142,7 +155,11 @@ final class Cluster implements AutoCloseable {
     }
 
     private JsonNode status(int turn) throws InterruptedException {
-        return api.get(api.members().get(turn % api.members().size()), "status").body();
+        return get("status", turn);
+    }
+
+    private JsonNode get(String path, int turn) throws InterruptedException {
+        return api.get(api.members().get(turn % api.members().size()), path).body();
     }
 
     private List<AuditedNode> nodesShown(JsonNode status, boolean slow) {

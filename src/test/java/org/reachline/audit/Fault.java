@@ -41,7 +41,7 @@ enum Fault {
     /** Has a node hand its work over and exit, while the next faults hit. */
     TERM,
     TERM_LEADER,
-    /** Sends TERM to the node that has last begun a composition, which must then save its count. */
+    /** Sends TERM to the node that has last begun a composition, once the long one has a count that is worth saving. */
     TERM_COMPOSER,
     /** Kills all nodes, which also lose what their machines had in memory. */
     POWER_CUT,

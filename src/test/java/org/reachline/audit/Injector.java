@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 /** Does each kind of harm to a cluster, on top of whatever harm it has already. For one thread. */
 record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breach> breaches) {
     private static final Pattern COMPOSING = Pattern.compile(" started on (\\S+): .*phase=composing");
+    private static final Duration WORTH_SAVING = Duration.ofSeconds(11);
+    private static final Duration TIME_TO_COMPOSE = Duration.ofSeconds(60);
     private static final Duration TIME_TO_DRAIN = Duration.ofSeconds(90);
     private static final Duration TIME_TO_REPLACE = Duration.ofSeconds(90);
     private static final Duration TIME_TO_WRITE = Duration.ofSeconds(3);
@@ -38,6 +40,7 @@ record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breac
             case STUTTER -> slowDown(victim, Duration.ofMillis(100), Duration.ofMillis(1900));
             case TERM, TERM_LEADER -> victim.terminate();
             case TERM_COMPOSER -> {
+                cluster.awaitWork(Clients.COMPOSER, WORTH_SAVING, TIME_TO_COMPOSE);
                 AuditedNode composer = lastComposer(leader).orElse(victim);
                 log.note("  " + composer);
                 composer.terminate();

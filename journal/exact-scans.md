@@ -62,6 +62,13 @@ On four lines of plain zones the overlapping pieces were 6 to 34% slower, so tho
 The last line is the one loss. A transfer line of three stations, with seven timers that do not wait for the scan, had 59,000 products after 8 s, and the prototype passes 100 s on it.
 Each clock that begins between two scans has a rest of its own, and the carries between those multiply.
 
+| A whole check with its traces, quiet, wall seconds | Target, without traces | Measured |
+|---|---|---|
+| Three cylinders, 10 s, no properties | 3.5 | 12.9, of which search and count take 0.4. Most of the rest is probably a trace of thousands of scans. |
+| The same with properties | | 15.4 |
+| Three cylinders, 1 s, with properties | 11 | 8.5 |
+| The transfer line of two stations | 5 | 3.5 |
+
 A trace has an edge for every scan, but its search need not. With strokes of 10 s, the verdicts came in seconds and the traces not in 60 s. The backward search now logs a skip as one entry, and the walk repeats its turn.
 That check then took 18 s, and both traces replay. The forward search for paths still skips nothing, and runs beside it.
 

@@ -195,7 +195,7 @@ The same machine and options, with at most five checks at a time. A range is of 
 Part of the gain on short checks is probably the quieter machine, and part that the start cache now holds the classes of zones and of backward passes. Those two were not measured apart.
 The PLC line gained little from `IdleTurns`, probably since most of its markings count scans and so have no idle turn. It still expands about ten zones for each that it keeps.
 
-One small model still ends on neither kind: two free cycles of about 40 units beside two ovens of 6,000 and 9,000. It has only a few thousand zones, but each cycle widens them a little, and nearly every offer is news.
+One small model ended on neither kind: two free cycles of about 40 units beside two ovens of 6,000 and 9,000. It has only a few thousand zones, but each cycle widens them a little, and nearly every offer is news.
 Ten times the cuts, idle turns, and dropping each zone that its neighbours cover all left it unfinished after 20 s.
 
 **Threads.** Sixteen gain 6.2 times on the transfer line and 7.5 on the PLC line, against a target of 10. They do no more work than one: 69 against 77 million units on a smaller transfer line.
@@ -285,5 +285,53 @@ Making them still takes a quarter of that search. The line meets its target thre
 
 ## Two questions for borrowed machines
 
-On one quiet machine of 32 cores: how many of the 206 models are counted in a minute, and what do the prototype and the threads take on the hardware on which we miss our targets?
-On 64 cores in separate machines: what does a spread zone cost where nothing else runs, and at what rate does the full line of modes grow?
+They took 10 core-hours together.
+
+### What do the prototype and the threads take on the hardware on which we miss our targets?
+
+One machine of 32 virtual cores, with at most eight checks at a time. Our wall seconds include the start and the traces, which the prototype lacks. The targets were 1.5 times the prototype, plus 3 s, on a machine where it was up to 1.7 times as fast.
+
+| Count alone, one thread | Target | Prototype here | So the target here | Reachline |
+|---|---|---|---|---|
+| PLC line | 61 | 67.5 | 104 | 65.6, where it was 95 |
+| Press line | 22 | 20.0 and 20.8 | 33 | 30.0, 33.7 and 35.8 |
+| Transfer line | 6 | 2.2 and 2.4 | 6.5 | 7.6, 8.4 and 10.1 |
+| Modes, tiny, with properties | 4 | | | 4.8, 6.3 and 6.6 |
+
+The two short ones are bound by the start. They take 14 to 15 s of processor time, of which search and count are at most 5 on the transfer line. The rest is compilers and loading, and the smallest scanned model takes 1.9 s.
+The press line does 400 million units of work at 50 ns, and no loop has more than an eighth of that.
+
+**Threads.** The transfer line of four stations took 22.0 s on 16 threads, for 290 s of processor time. On one it had taken 156 s, and here it passed a limit of 150 s, so the gain is at least 6.9.
+The machine allows 10.7, which would be 14.6 s. Collections stop all threads for 0.9 s and the start takes 2 s, so the limit for a search of this length is 17.5 s, or a gain of 8.9. The other 4.5 s were not traced. They include the first, narrow rounds and the compilers.
+
+**All 206 models,** automatic method, with properties and traces, one thread each and 22 at a time: 201 are counted within 60 s, the median in 5.7 s. No count, verdict or time differs from the expected one.
+One of those, a press line, had properties left open at the limit. The five without a count:
+
+| Model | Counted in |
+|---|---|
+| The PLC line above | 66 s |
+| Transfer line of four stations | 156 s, or 22 s on 16 threads |
+| Modes, medium | 490 s, or 59 s on separate machines |
+| Four safety cells | Not run to its end. The prototype takes 1,061 s. |
+| Transfer line with a tolerance of 1% | Not run to its end. The prototype takes 26 s. |
+
+A night of 26 tiny lines in milliseconds took 21 s. Hiding that a composition knows all its states did not change that, though it saved a quarter of the processor time in one run. It was left out.
+
+**Slow widening** gained from the new hash too. Two free cycles beside ovens of 60, 600 and 6,000 now take 1, 2 and 133 million units. The last had not ended after 557 million, and now takes 2.6 s. With ovens of 60,000 it has not ended after 2,000 million.
+Only one cycle's turns are finished within a round, and the other's still widen the zones a turn at a time. To skip those, a guess would have to be checked over all the markings that both cycles pass.
+
+### What does a spread zone cost where nothing else runs, and how fast does the full line of modes grow?
+
+Sixteen machines of 4 cores and three of 1, not warmed up. Two of the large ones became members of the catalog and stayed idle.
+
+| | Zones | Seconds | Processor seconds | For each zone |
+|---|---|---|---|---|
+| Medium, counted, with the expected states and edges | 44 million | 59 | 1,172 | 26 microseconds |
+| The same on one thread, earlier and elsewhere | 44 million | 490 | 490 | 11 |
+| Full, stopped at a limit | 227 million | 170 | 5,037 | 22, without the count |
+
+So a spread zone costs 2.4 times a local one, and not 3 to 4, and the same as on 30 threads of one machine (1,150 s). I had suspected lost memos and repeats. On one worker, the samples were 32% search, 22% count, 19% mail and 11% steps back for time locks.
+Beside those, its compilers and collectors took 27% of its processor time. No part is large enough to close the gap below.
+
+The full line grew by a steady 1.4 million zones a second, and held about 560 bytes for each. If it has 92 times the medium line's zones, as that has of the small one's, it has 4 billion.
+Its search then takes 48 minutes on these cores, and needs about 2 TB. Ten minutes would take at least 400 cores with no further loss, and 560 for the memory: about 90 core-hours, which was more than this test could have.

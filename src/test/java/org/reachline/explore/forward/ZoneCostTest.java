@@ -34,6 +34,14 @@ final class ZoneCostTest {
                 .isLessThanOrEqualTo(allowed);
     }
 
+    /** The turns of the shortest cycle are finished within a round, and send no thin sets on. */
+    @Test
+    void shortFreeCyclesCostLittleMoreBesideTimersTenTimesAsLong() {
+        long allowed = 4 * workOf(cyclesBesideOvens(60), Long.MAX_VALUE);
+
+        assertThat(workOf(cyclesBesideOvens(600), allowed)).isLessThanOrEqualTo(allowed);
+    }
+
     @Test
     @KnownIssue(
             because = "each turn of a cycle widens the zones only a little",

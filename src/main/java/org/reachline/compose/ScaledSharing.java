@@ -20,11 +20,6 @@ record ScaledSharing(ClaimSharing others, TimeScale scale, List<Claim> claims) i
     }
 
     @Override
-    public boolean tracesAtOnce() {
-        return others.tracesAtOnce();
-    }
-
-    @Override
     public <T> List<T> inOrder(List<T> properties) {
         return others.inOrder(properties);
     }

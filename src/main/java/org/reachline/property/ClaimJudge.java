@@ -84,7 +84,7 @@ public final class ClaimJudge {
     }
 
     /**
-     * A trace can take far longer than any verdict, so at most the last claim's is built at once, unless this run only helps another. The other claims that need one are
+     * A trace can take far longer than any verdict, so at most the last claim's is built at once. The other claims that need one are
      * judged again, since to hold their sets meanwhile could cost a verdict.
      */
     private List<Verdict> judgeAll(boolean makesSets) {
@@ -191,15 +191,10 @@ public final class ClaimJudge {
                 SharedCheck shared =
                         new SharedCheck(task.model(), task.claims().get(claims.getFirst()), sets, algebra, proofs)) {
             for (int index : claims) {
-                announce(index);
+                observer.judging(
+                        new ClaimAtHand(index + 1, verdicts.size(), null), Collections.unmodifiableList(verdicts));
                 Interruption.poll();
-                TraceBuilder trace = new TraceBuilder(
-                        interpreter,
-                        sets,
-                        algebra,
-                        entries,
-                        traces,
-                        mayTrace.or(verdict -> tracesAtOnce(index, verdict)));
+                TraceBuilder trace = new TraceBuilder(interpreter, sets, algebra, entries, traces, mayTrace);
                 Claim claim = task.claims().get(index);
                 settle(
                         index,
@@ -212,21 +207,6 @@ public final class ClaimJudge {
                         });
             }
         }
-    }
-
-    private void announce(int claim) {
-        observer.judging(new ClaimAtHand(claim + 1, verdicts.size(), null), Collections.unmodifiableList(verdicts));
-    }
-
-    /** If so, the observer first hears of the verdict, and the trace does not give way to other claims. */
-    private boolean tracesAtOnce(int claim, Verdict untraced) {
-        if (!observer.sharing().tracesAtOnce()) {
-            return false;
-        }
-        verdicts.set(claim, untraced);
-        announce(claim);
-        ClaimTurn.lift();
-        return true;
     }
 
     private Verdict count(int set, TraceBuilder trace) {

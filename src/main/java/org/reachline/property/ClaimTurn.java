@@ -11,7 +11,7 @@ public final class ClaimTurn {
     private static final int UNITS_PER_ROUND = 128;
     private static final ScopedValue<ClaimTurn> PRESENT = ScopedValue.newInstance();
 
-    private long rounds;
+    private final long rounds;
     private long units;
 
     /** Unwinds a claim whose turn is over. */
@@ -32,13 +32,6 @@ public final class ClaimTurn {
             return true;
         } catch (Over _) {
             return false;
-        }
-    }
-
-    /** Lets the claim at hand go on to its end. */
-    static void lift() {
-        if (PRESENT.isBound()) {
-            PRESENT.get().rounds = Long.MAX_VALUE;
         }
     }
 

@@ -3,25 +3,20 @@ package org.reachline.compose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.reachline.model.Property;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.ClaimAtHand;
-import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
-import org.reachline.property.PlainVerdicts;
 import org.reachline.testing.Models;
-import org.reachline.testing.RandomClaims;
 
 /** What a composition shows while it judges, which is all that a job has at its time limit. */
 final class ComposedInterimTest {
@@ -60,62 +55,5 @@ final class ComposedInterimTest {
             assertThat(outcome.verdicts()).filteredOn(Verdict::holds).hasSize(number - 1);
             assertThat(outcome.undecidedClaims()).isEqualTo(4 - number);
         });
-    }
-
-    @Test
-    void aCompositionThatHelpsAnotherShowsATraceWhileItStillJudges() {
-        ParsedModel parsed = ModelReader.parse(Models.sources("""
-                module Order { place todo = 150, done  transition make : todo -> done }
-                configuration A { instance a : Order  instance b : Order }
-                property idle : AG a.done < 3
-                property first : AF a.done == 150
-                property second : AF b.done == 150"""));
-        Task task = new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
-        List<Outcome> shown = new ArrayList<>();
-
-        Outcome last = new Composer(Store.NONE, new MemoryPool(1 << 28))
-                .compose(task, helping(shown::add))
-                .outcome();
-
-        PlainVerdicts.assertRight(task, last.verdicts());
-        assertThat(shown)
-                .anyMatch(outcome -> outcome.undecidedClaims() > 0
-                        && outcome.verdicts().getFirst().equals(last.verdicts().getFirst()));
-    }
-
-    @Test
-    void suchACompositionGivesTheRightVerdictsAndTraces() {
-        for (long seed = 0; seed < 40; seed++) {
-            Task task = RandomClaims.task(seed);
-
-            PlainVerdicts.assertRight(
-                    task,
-                    new Composer(Store.NONE, new MemoryPool(1 << 28))
-                            .compose(task, helping(_ -> {}))
-                            .outcome()
-                            .verdicts());
-        }
-    }
-
-    private static Budget helping(Consumer<Outcome> shown) {
-        return new Budget() {
-            @Override
-            public void poll(long statesKnown) {}
-
-            @Override
-            public void interim(Outcome outcome, List<ComponentUse> components) {
-                shown.accept(outcome);
-            }
-
-            @Override
-            public ClaimSharing sharing() {
-                return new ClaimSharing() {
-                    @Override
-                    public boolean tracesAtOnce() {
-                        return true;
-                    }
-                };
-            }
-        };
     }
 }

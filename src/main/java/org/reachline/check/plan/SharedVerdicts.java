@@ -72,12 +72,6 @@ final class SharedVerdicts implements ClaimSharing {
         return Optional.ofNullable(untraced.get(claim));
     }
 
-    /** The first composition judges every claim before it seeks a trace. */
-    @Override
-    public boolean tracesAtOnce() {
-        return role.lane() > RunRole.COMPOSITION.lane();
-    }
-
     @Override
     public <T> List<T> inOrder(List<T> properties) {
         return role.inOrder(properties);

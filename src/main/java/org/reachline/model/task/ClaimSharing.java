@@ -17,11 +17,6 @@ public interface ClaimSharing {
         return Optional.empty();
     }
 
-    /** Whether a refuted claim is traced while its sets are at hand. That delays this run's other verdicts, so another run must be judging those. */
-    default boolean tracesAtOnce() {
-        return false;
-    }
-
     /** Puts the properties, which come cheapest first, into this run's order, so that each run begins with other ones. */
     default <T> List<T> inOrder(List<T> properties) {
         return properties;

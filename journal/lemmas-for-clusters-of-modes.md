@@ -47,11 +47,29 @@ Processor time fell to 0.55 and 0.58 on the two nights, on a loaded machine. No 
 **Against release 0.6.0,** with the whole command: a base and 20 revisions of seed 91, with their renamings, submitted together on two threads. They took **272 processor seconds for 403**, with equal answers, in one run of each.
 That more than wins back the tenth which 0.6.0 had added. It gains less with many threads, since revisions that start together have no lemmas from each other. That was not measured.
 
+## Fewer walks over the diagrams
+
+A third model sampled the stack at every eighth poll, which gives a profile in work. Judging was 55% of six revisions of the second night, and the count 34%. Both nights were then run again, with equal answers.
+
+| Change | Its gain alone, from the profile |
+|---|---|
+| A formula whose filter stays small is one walk, and not one for each comparison | Sampling for the proofs of waits: 75M to 17M on the large diagrams |
+| Whether a switch can be taken is asked without making its image | 29M to next to nothing there |
+| Moments that can only switch are found level by level | 20M to 10M there |
+| A count that is aimed at one trace's goal is kept, and aimed again until that has cost half a count | Three mistakes with 17 to 25 traces: 397, 458 and 444M to 206, 191 and 185M |
+| **The first night** | 0.51 to **0.45**, the worst revision 0.99 |
+| **The second night** | 0.62 to **0.57**, the worst revision 1.16 and the next 1.00 |
+
+Two more gained nothing, and are out. Dropping a trap's passing steps level by level took 49M for 42M. Eight times the room before tidying, with four times the results, saved 2 to 4% of the work.
+
+**The second night still misses its half.** Twenty of its 53 revisions change every product, and take 9,123M for 10,295M. That alone is 0.34 of the night's cold work, so the other 33 would have to take 0.26 of theirs. They take 0.38, most of it for properties of the whole graph.
+Its worst revision does *not* take 0.92, as said above, when the whole chain runs before it. It widens a window, takes its parent's lemmas and with them their order, and then needs 572M to judge.
+
 ## What limits it
 
 - **An edit that removes behaviour from every product** costs 0.85 to 1.0 of a cold check. A quarter of the first night is such, and that is over two fifths of the work that is left.
 - **Properties of the whole graph** are judged again: 55M on the usual diagrams. With a door that takes exactly 2 units, the diagrams grow, and it is 450M. Ruling out loops without time, and the home states, are most of that. Neither divides by cluster.
-- **Traces.** Reused modes have no history of their count, so a deep trace counts again as far as it needs. Two mistakes with 17 and 25 traces took 0.92 and 0.84 of a cold check, though their counts took a sixth and a half of the usual.
+- **Traces.** Reused modes have no history of their count, so a deep trace counts again as far as it needs. Two mistakes with 17 and 25 traces take about 0.4 of a cold check.
 - **The order is inherited.** The usual order breaks its ties by the canonical numbering, which any edit changes. On the larger diagrams, one such order takes 760M and another 1,000M. A revision that takes lemmas gets its ancestor's luck and not its own.
 
 ## What went wrong on the way

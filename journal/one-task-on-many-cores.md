@@ -69,6 +69,16 @@ A fourth revision had the right counts although two busy nodes were killed while
 | Eight modes, six properties | 19 s | 30 s | A further one | 42 s |
 | 40 modes with wide windows, 3 fail | 34 s | 26 s | A further one | 60 s |
 
+**What limits them** shows when eight compositions run in step by their work, with the [cheaper recounts](lemmas-for-clusters-of-modes.md#fewer-walks-over-the-diagrams):
+
+| Revision | Counted at | All verdicts at | Ends at | With traces at once |
+|---|---|---|---|---|
+| 40 modes, 4 properties fail | 308M | 467M | 591M | 579M |
+| 40 modes with wide windows, 3 fail | 792M | 1,106M | 1,171M | 1,150M |
+
+So the count, which has one core, is a half to two thirds. On those machines the first line's count alone took 14 s of the 17 that were hoped for. After the count, the second line now needs 379M, where it needed 531M; the run on separate machines came before that.
+I had expected much from letting a further composition trace a refuted property at once, while it has the sets, and not judge it a second time. It gained 2%, so it is out again; commit 06c35ac5 has it.
+
 ## What is left
 
 - On one machine, the proofs and walks took all idle threads in the one run that I made, so no further composition started.

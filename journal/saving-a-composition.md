@@ -84,6 +84,17 @@ On node processes the third life began from nothing, though only one node had be
 
 On twelve one-core machines, with three saves in pieces of 8 MB, three lives went on from a save, and the fifth began from nothing. It had not ended after 330 s. The files showed why: only seven nodes held any of the store, so the loss of three takes both copies of one value in seven, and a save was four values. One in ten such faults then takes all three saves. With pieces of 24 MB and four saves, that is one in 200 by the same reckoning.
 
+That was not run again on separate machines. Twelve node processes with 1 GB then had three cores of a loaded machine, and lost the busy workers and others, three in all, each minute. One run each:
+
+| | All states found | Edges counted | The end |
+|---|---|---|---|
+| Calm | About 115 s | About 140 s | 153 s |
+| `TERM`; each hand-over took 4 to 7 s | About 125 s | About 152 s | **None in 280 s** |
+| `KILL`, beside other work on those cores | 180 to 240 s | Not observed | **None in 330 s** |
+
+Every life went on from a save. **But the job did not end, since this line breaks an invariant.** The calm run finds that trace in 5 s, with the history of its count. A resumed one has no history, so it counts again towards the goal, and that takes longer than a life. The stacks of the `TERM` run showed this, and I infer it for the other. My harness had stopped at the edges, and so hid it.
+The mend is to save the history's turns as further roots, which `PackedSets` can hold. Until then, a composition ends under such faults only if its traces are near.
+
 ## What it does not save
 
 A plain net has no milestones, and saves only a complete count. The three compositions above were of philosophers, whose time goes into their relations, orders and paths, so they gain next to nothing. They now take 5 s.

@@ -554,6 +554,47 @@ class DecidingDriverTest {
         job.cancel();
     }
 
+    @Test
+    void theDecidersBesideACountHaveOnlyATrialUnlessTheLineIsInMilliseconds() {
+        CompletableFuture<Boolean> inTenths = isTrialBesideCount(SOUND);
+        CompletableFuture<Boolean> inMilliseconds = isTrialBesideCount(SOUND.replace("[50, 60]", "[5003, 6007]"));
+
+        assertThat(inTenths).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+        assertThat(inMilliseconds).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(false);
+    }
+
+    private static CompletableFuture<Boolean> isTrialBesideCount(String text) {
+        CompletableFuture<Boolean> trial = new CompletableFuture<>();
+        LocalJob job =
+                new LocalJob("model", "job", Duration.ZERO, Duration.ZERO, () -> parse(text), CheckOptions.DEFAULT);
+        job.begin(
+                new TaskRunner() {
+                    @Override
+                    public TaskRun start(byte[] task, CheckOptions options) {
+                        return endlessRun(new CompletableFuture<>());
+                    }
+
+                    @Override
+                    public boolean hasDeciders() {
+                        return true;
+                    }
+
+                    @Override
+                    public TaskRun decide(ParsedModel model, CheckOptions options) {
+                        trial.complete(false);
+                        return endlessRun(new CompletableFuture<>());
+                    }
+
+                    @Override
+                    public TaskRun tryDeciding(ParsedModel model, CheckOptions options) {
+                        trial.complete(true);
+                        return endlessRun(new CompletableFuture<>());
+                    }
+                },
+                Runnable::run);
+        return trial.whenComplete((_, _) -> job.cancel());
+    }
+
     private static TaskRun endlessRun(CompletableFuture<Void> confirmed) {
         return new TaskRun() {
             private final CompletableFuture<Answer> answer = new CompletableFuture<>();

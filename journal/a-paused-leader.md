@@ -15,9 +15,11 @@ Each figure below is of five clusters at once on a machine of 32 cores, three ti
 | A call during the election got 503, and the client then tried the paused member | A member holds it for up to 3 s. After that long without a leader it holds none, since it may be cut off. | 2,024 | 5.3 s | 2.2 s |
 | The paused leader holds a part of the store. Each miss waited 1 s for it, several in a row, and a write 3 s. | A worker that changes leaders asks the former one's store, and ends all waits for it unless it answers in 0.2 s. | 2,032 | 4.4 s | 3.8 s |
 | For the first 2.5 s of a lead, only the express lane ran tasks: one job at a time on four cores. The slowest checks all ended just after that. | That wait ends 0.4 s after all nodes but one member are back, unless a search on several nodes was reported. | 1,983 | 5.5 s | 5.5 s |
+| | The same build again, on a quiet host | 2,099 | **3.45 s** | **1.82 s** |
 
 The third row was measured while the host kept the cores waiting for 57 to 167 s a run, against 6 to 17 s in the second. Its calm figure shows that.
-In the fourth, the host held the first run back for 488 s, and its slowest 1% took 6.9 s, mostly before the pause. The other two ran undisturbed, with 2.6 and 3.3 s, or **2.9 s for their 1,313 checks**.
+In the fourth, the host held the first run back for 488 s, and its slowest 1% took 6.9 s, mostly before the pause. The other two ran undisturbed, with 2.6 and 3.3 s, or 2.9 s for their 1,313 checks.
+The last row had under 10 s of such waits a run. **It meets both aims**, of 4 s and of 2 s when calm, though its worst run alone took 4.07 and 2.01 s, and its slowest check 7.0 s.
 The host thus differs more between the rows than some mends gain, and other changes lay between their builds.
 
 `check` lost 3 s in each command while the paused member was first in its list. It now asks a member that has not answered in 0.3 s whether it lives, and 0.3 s later the next one.

@@ -6,6 +6,8 @@ Kanban 10 (1.0e9 states) took 33 s on 128 one-core machines, where release 0.6.0
 One machine cannot tell, since it has neither their links nor their unequal processors. So a first visit ran both builds in turn on the same 130 machines.
 A second asked what the mends gain, what the giants and a silent machine cost on 128, and what a fault every 30 s costs six machines. Both took 58 core-hours.
 
+A third visit asks whether the rule on moves for balance, which came after the second, gains what switching them off did.
+
 Those machines share their hosts. Their speeds differ by twice, and in each minute several fall to a third for some seconds. Every figure is one run with `--spread`, and every count was exact.
 
 **It was no regression.** On the same 120 to 128 machines 0.6.0 took 28, 38, 18, 26 and 8 s, and the new build 31, 39, 21, over 30 and 15. Neither had warmed up. Both lost their time in the same four ways:

@@ -259,6 +259,7 @@ Six one-core machines, as [above](#on-separate-machines). Vehicles on zones took
 The loop on diagrams took 436 s when calm. Under faults it stood at 2.7e10 of 3.24e10 states from 300 s until the run was ended at 480 s.
 It had saved no checkpoint since 277 s. Each repair spreads the lost shards over more owners' files of that checkpoint, so loads grew from 2 to 13 s. And the spacing took a load's time for the cost of a checkpoint, which put the next ever further off.
 The time of the whole repair now counts as work at risk, so a long one is followed by a checkpoint.
+Six local nodes then ended the loop with exact counts after 561 s and 18 faults, with a checkpoint between any two repairs that I looked at. They shared their cores with tests, so that gives no ratio. It was not run on machines again.
 
 
 **Writing sets faster cannot reach 1.5.** In a profile of zones, checkpoints took 8% of the samples. Half of that was the compressor, and only a twenty-fifth `ZoneSet.write`.

@@ -4,9 +4,8 @@
 
 Kanban 10 (1.0e9 states) took 33 s on 128 one-core machines, where release 0.6.0 had taken 6 to 7 s on others. Was that the code, or the machines?
 One machine cannot tell, since it has neither their links nor their unequal processors. So a first visit ran both builds in turn on the same 130 machines.
-A second asked what the mends gain, what the giants and a silent machine cost on 128, and what a fault every 30 s costs six machines. Both took 58 core-hours.
-
-A third visit asks whether the rule on moves for balance, which came after the second, gains what switching them off did.
+A second asked what the mends gain, what the giants and a silent machine cost on 128, and what a fault every 30 s costs six machines. 
+A third asked whether a rule on moves for balance gains what switching them off did. All three took about 75 core-hours.
 
 Those machines share their hosts. Their speeds differ by twice, and in each minute several fall to a third for some seconds. Every figure is one run with `--spread`, and every count was exact.
 
@@ -16,7 +15,7 @@ Those machines share their hosts. Their speeds differ by twice, and in each minu
 |---|---|---|
 | Every search begins narrow, so the group shrank to one owner after a second. That one then handed 1e7 states to the 127 others. | 6 to 9 s | A group that runs freely does not shrink while its frontier doubles, nor before it has been narrow for 2.4 s. |
 | The first shard function hashed all bits, and was replaced late or never. | 2 to 10 GB sent, and stands of 3 to 25 s | A pilot search chooses it before the start. |
-| A move for balance, on speeds that were measured in a few tenths of a second. They differed by up to 4 times. | 0.7 to 2.5 s, and a worse deal | None before an owner has worked for 2.4 s. Later ones must win their pause back. |
+| A move for balance, on speeds that were measured in a few tenths of a second. They differed by up to 4 times. | 0.7 to 2.5 s, and a worse deal | None before an owner has worked for 9 s. Later ones must win their pause back. |
 | A slow member was dropped, and then the next. | 3 to 8 s each, five times in one run | Repairs are cheaper, and a group bears the next member for 10 s. |
 
 ## Results
@@ -30,13 +29,22 @@ Those machines share their hosts. Their speeds differ by twice, and in each minu
 | Kanban 11 (2.4e9) on 128 | | | 17.5 on 120 | 14, 15† | 13 |
 
 An asterisk marks a run that dropped a slow member. Those with a dagger sent their bursts four times as often, which gained nothing and was dropped.
-The run of 22 s was the cluster's first, and still shrank. The rule of 2.4 s came after it. The last column switched off all moves for balance. The product allows them again after 2.4 s of work, which **was not run on machines**.
+The run of 22 s was the cluster's first, and still shrank. The rule of 2.4 s came after it. The last column switched off all moves for balance.
 
-So each target is met in the best runs, or within 2%, and **none in each of three**. The limit is the slowest member:
+The third visit allowed them after 2.4 s of work, **which was too soon**. It made three, each of which held for over 3 s, since the slowest owner sets the pause. They came at 53%, 77% and 99.6% of the states.
 
-- The owners are busy for 270 to 550 s in all, against 200 s for one thread here. On 16 that alone is 24 to 34 s, and on 128 it is 2.7 s.
+| Third visit | 16 | 32 | 64 | 128 | Kanban 11 on 128 |
+|---|---|---|---|---|---|
+| Runs without a move | 27, over 40 | 15.3, 15.1 | 7.8, 5.9 | 6.9, 5.5, 5.9 | |
+| With one | | | | 14.6, 16.4 | 16.4 |
+
+So it is 9 s now, which none of those three had reached. That last change was not run on machines.
+
+Of all runs without a move, the target was met by 5 of 6 on 128, 3 of 4 on 64, 3 of 4 on 32, and 1 of 4 on 16. So **none holds for every run**. The limit is the slowest member:
+
+- The owners are busy for 220 to 550 s in all, against 200 s for one thread here. On 16 that alone is 20 to 34 s, and on 128 it is 2.2 to 2.8 s.
 - The start takes 1.5 s. The rest is waiting for the slowest owner. One that has a third of the usual speed needs 8 s for its part of 128, and 17 s for its part of 64.
-- A move helps only if that owner stays slow. It costs about 0.8 s and 0.8 of the time for which an owner has worked, since the slow one must go through all its states.
+- A move helps only if that owner stays slow. It costs about 0.8 s and at least 0.8 of the time for which an owner has worked, since the slow one must go through all its states.
 - Kanban 11 takes 900 busy seconds. On 400 machines that is 2.3 s, or 7 s for the slowest, and 1.5 s more for the start. So 6 s needs machines of equal speed. It was not run there.
 
 ## Choosing the bits

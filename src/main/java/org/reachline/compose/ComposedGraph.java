@@ -32,8 +32,13 @@ public final class ComposedGraph {
         }
     }
 
-    ComposedGraph(SymbolicTask task, Reachability reachability, Set<Integer> restored) {
+    /** Makes one without markings. */
+    ComposedGraph(Set<Integer> restored) {
         this.restored = restored;
+    }
+
+    ComposedGraph(SymbolicTask task, Reachability reachability, Set<Integer> restored) {
+        this(restored);
         edgesLeft = Math.min(MOST_EDGES, task.forest.meter.headroom() / DiagramWriter.BYTES_PER_EDGE);
         try {
             copy(task, reachability);

@@ -237,7 +237,10 @@ final class CompositionAttempt {
             }
             show(counted, verdicts, untracedLocks);
             var _ = goals.find(tuning);
-            ComposedGraph graph = new ComposedGraph(symbolic, reachability, restored);
+            // The markings would take half the work on the edges again, and no save would hold it.
+            ComposedGraph graph = saver.hasSparedEdges() && task.claims().isEmpty()
+                    ? new ComposedGraph(restored)
+                    : new ComposedGraph(symbolic, reachability, restored);
             Optional<List<Witness>> timeLocks =
                     untracedLocks.filter(List::isEmpty).isPresent()
                             ? untracedLocks

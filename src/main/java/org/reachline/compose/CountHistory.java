@@ -32,6 +32,9 @@ final class CountHistory implements AutoCloseable {
 
     private record Turn(int number, Forest.Root moments) {}
 
+    /** What a configuration had at the end of a turn. It is valid until the forest is tidied. */
+    record Known(int configuration, int moments) {}
+
     /** {@code withinTurns} asks for milestones while time is saturated too. They count as turns, and keep most sets on the way alive. */
     CountHistory(Forest forest, boolean withinTurns) {
         this.forest = forest;
@@ -39,9 +42,19 @@ final class CountHistory implements AutoCloseable {
         firstWork = forest.meter.work();
     }
 
-    /** Takes all that a configuration has at the end of a turn. */
+    /** Takes all that a configuration has at the end of a turn. One that has brought nothing is left out. */
     void add(SymbolicConfiguration mode, int moments) {
-        turns.put(mode.index(), new Turn(turns.size(), forest.holdIfRoom(moments)));
+        if (moments != knownAfter(NEVER, mode)) {
+            turns.put(mode.index(), new Turn(turns.size(), forest.holdIfRoom(moments)));
+        }
+    }
+
+    /** Returns all turns from the first on. They must not be forgotten. */
+    List<Known> inOrder() {
+        return turns.entries().stream()
+                        .sorted(Comparator.comparingInt(turn -> turn.getValue().number))
+                        .map(turn -> new Known(turn.getKey(), turn.getValue().moments.get()))
+                        .toList();
     }
 
     TimeSaturation.Milestones milestonesOf(SymbolicConfiguration mode) {

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.PackedSets;
@@ -17,12 +18,16 @@ final class CountSaver {
     private final Budget budget;
     private final Supplier<SavedCount.Order> order;
     private final long earlierWork;
+    private final boolean sparedEdges;
 
     /** The counts of the configurations that this attempt, or the one that it goes on from, has finished. */
     private final Map<Integer, Share> shares = new TreeMap<>();
 
     /** Whether the last save had all moments and all those counts, so that another would add nothing. */
     private boolean savedAll;
+
+    /** Whether each save so far has had room for the history. It only grows, so it is not tried again. */
+    private boolean historyFits = true;
 
     /**
      * Some moments of a configuration.
@@ -35,13 +40,12 @@ final class CountSaver {
         }
 
         /** The reverse of {@link #sets}. */
-        static Progress of(int[] sets) {
-            return new Progress(sets[0], IntStream.of(sets).skip(1).boxed().toList());
+        static Progress of(List<Integer> sets) {
+            return new Progress(sets.getFirst(), List.copyOf(sets.subList(1, sets.size())));
         }
 
-        int[] sets() {
-            return IntStream.concat(IntStream.of(moments), doneParts.stream().mapToInt(part -> part))
-                    .toArray();
+        IntStream sets() {
+            return IntStream.concat(IntStream.of(moments), doneParts.stream().mapToInt(part -> part));
         }
     }
 
@@ -50,6 +54,7 @@ final class CountSaver {
         this.budget = budget;
         this.order = order;
         earlierWork = earlier == null ? 0 : earlier.work();
+        sparedEdges = earlier != null && !earlier.shares().isEmpty();
         if (earlier != null) {
             savedAll = earlier.complete();
             shares.putAll(earlier.shares());
@@ -59,6 +64,11 @@ final class CountSaver {
     /** Returns one for a trial, whose progress nobody keeps. */
     static CountSaver none() {
         return new CountSaver(_ -> {}, () -> new SavedCount.Order(0, false), null);
+    }
+
+    /** Whether an earlier composition has counted the edges of some configuration. */
+    boolean hasSparedEdges() {
+        return sparedEdges;
     }
 
     boolean isDue() {
@@ -76,25 +86,52 @@ final class CountSaver {
         return share;
     }
 
-    /** It makes no nodes, so it may be called in the middle of another operation. */
-    void save(SymbolicTask task, Function<SymbolicConfiguration, Progress> progress, boolean complete) {
+    /**
+     * It makes no nodes, so it may be called in the middle of another operation.
+     *
+     * @param history all turns so far, if they are known
+     */
+    void save(
+            SymbolicTask task,
+            Function<SymbolicConfiguration, Progress> progress,
+            Optional<List<CountHistory.Known>> history,
+            boolean complete) {
         savedAll = complete;
         budget.saveCount(() -> {
-            MomentCopier copier = new MomentCopier(task.forest);
-            Map<Integer, List<int[]>> levels = new TreeMap<>();
-            Map<Integer, PackedSets> moments = new TreeMap<>();
-            for (SymbolicConfiguration mode : task.modes) {
-                levels.put(mode.index(), mode.placesByLevel());
-                Progress own = progress.apply(mode);
-                if (own.moments() != Forest.EMPTY) {
-                    copier.copy(mode, own.sets()).ifPresent(copy -> moments.put(mode.index(), copy));
-                }
-                if (copier.isFull()) {
-                    return Optional.empty();
-                }
-            }
-            long work = earlierWork + task.forest.meter.work();
-            return Optional.of(new SavedCount(order.get(), work, complete, levels, moments, Map.copyOf(shares)));
+            Optional<SavedCount> withHistory =
+                    history.filter(_ -> historyFits).flatMap(turns -> copy(task, progress, turns, complete));
+            historyFits = withHistory.isPresent();
+            return withHistory.or(() -> copy(task, progress, null, complete));
         });
+    }
+
+    private Optional<SavedCount> copy(
+            SymbolicTask task,
+            Function<SymbolicConfiguration, Progress> progress,
+            @Nullable List<CountHistory.Known> history,
+            boolean complete) {
+        MomentCopier copier = new MomentCopier(task.forest);
+        Map<Integer, List<int[]>> levels = new TreeMap<>();
+        Map<Integer, PackedSets> moments = new TreeMap<>();
+        for (SymbolicConfiguration mode : task.modes) {
+            levels.put(mode.index(), mode.placesByLevel());
+            Progress own = progress.apply(mode);
+            if (own.moments() != Forest.EMPTY) {
+                IntStream afterTurns = Stream.ofNullable(history)
+                        .flatMap(List::stream)
+                        .filter(turn -> turn.configuration() == mode.index())
+                        .mapToInt(CountHistory.Known::moments);
+                copier.copy(mode, IntStream.concat(own.sets(), afterTurns).toArray())
+                        .ifPresent(copy -> moments.put(mode.index(), copy));
+            }
+            if (copier.isFull()) {
+                return Optional.empty();
+            }
+        }
+        long work = earlierWork + task.forest.meter.work();
+        List<Integer> turns = history == null
+                ? null
+                : history.stream().map(CountHistory.Known::configuration).toList();
+        return Optional.of(new SavedCount(order.get(), work, complete, levels, moments, turns, Map.copyOf(shares)));
     }
 }

@@ -8,9 +8,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -49,6 +51,9 @@ final class Reachability {
 
     /** Whether each cluster's moments are just what its entries lead to, and those make a lemma. Saved moments may be more. */
     private boolean notesLemmas;
+
+    /** Whether some moments are known without the turns that found them. The {@link #history} is then not worth saving. */
+    private boolean historyHasGaps;
 
     /** Moments that an earlier count has found, until their configuration's first turn takes them in. */
     private final TaskSet saved;
@@ -156,6 +161,17 @@ final class Reachability {
                 .max(task.counter.largestUnfinished());
     }
 
+    /** Takes the turns of an earlier count, before its moments. */
+    void recall(List<CountHistory.Known> turns) {
+        turns.forEach(turn -> history.add(task.modes.get(turn.configuration()), turn.moments()));
+    }
+
+    /** Hears that some moments come from the store without the turns that found them. */
+    void noteGap() {
+        historyHasGaps = true;
+        paths.noteGap();
+    }
+
     /** Takes all that a configuration has, before {@link #run}. */
     void restore(SymbolicConfiguration mode, int allMoments) {
         notesLemmas = false;
@@ -168,14 +184,18 @@ final class Reachability {
         notesLemmas = false;
         saved.root(mode).set(earlier.moments());
         earlier.doneParts().forEach(part -> doneParts.put(mode.index(), forest.hold(part)));
-        paths.noteGap();
     }
 
     /** Saves all moments if that is due. It has run. */
     void saveIfDue() {
         if (saver.isDue()) {
-            saver.save(task, this::soFar, true);
+            save(this::soFar, true);
         }
+    }
+
+    private void save(Function<SymbolicConfiguration, CountSaver.Progress> progress, boolean complete) {
+        boolean whole = !historyHasGaps && !history.isForgotten();
+        saver.save(task, progress, whole ? Optional.of(history.inOrder()) : Optional.empty(), complete);
     }
 
     private TimeSaturation.Milestones milestonesOf(SymbolicConfiguration mode) {
@@ -190,7 +210,7 @@ final class Reachability {
             public void add(int set, Supplier<List<Integer>> done) {
                 if (saver.isDue()) {
                     CountSaver.Progress own = new CountSaver.Progress(set, done.get());
-                    saver.save(task, any -> any.index() == mode.index() ? own : soFar(any), false);
+                    save(any -> any.index() == mode.index() ? own : soFar(any), false);
                 }
                 if (ofHistory.isDue()) {
                     ofHistory.add(set);
@@ -241,12 +261,12 @@ final class Reachability {
 
     /** The union of two closed sets is closed, so the moments of a closed lemma need no step. */
     private void adopt(ClusterCount cluster, StoredCluster.Lemma lemma) {
+        noteGap();
         if (lemma.closed()) {
             cluster.noteLemma(forest, lemma.entries(), lemma.moments());
             cluster.modes.forEach(mode -> adopt(mode, lemma.moments().applyAsInt(mode)));
         } else {
             cluster.modes.forEach(mode -> saved.root(mode).add(lemma.moments().applyAsInt(mode)));
-            paths.noteGap();
             close(cluster);
         }
     }
@@ -254,7 +274,6 @@ final class Reachability {
     private void adopt(SymbolicConfiguration mode, int closed) {
         moments.root(mode).add(closed);
         history.add(mode, moments(mode));
-        paths.noteGap();
     }
 
     private void close(ClusterCount cluster) {
@@ -338,7 +357,7 @@ final class Reachability {
     /** Returns whether its moments grew. */
     private boolean extend(SymbolicConfiguration mode, Set<SymbolicSwitch> news) {
         if (saver.isDue()) {
-            saver.save(task, this::soFar, false);
+            save(this::soFar, false);
         }
         boolean resumed = resume(mode);
         int arriving = news.stream()

@@ -1,8 +1,10 @@
 package org.reachline.compose;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -124,17 +126,30 @@ final class Restoration {
     }
 
     private static void load(SymbolicTask task, Reachability reachability, SavedCount saved) {
+        Map<Integer, List<Integer>> sets = new LinkedHashMap<>();
         saved.moments().forEach((index, packed) -> {
             SymbolicConfiguration mode = task.modes.get(index);
             List<int[]> levels = requireNonNull(saved.levels().get(index));
             if (MomentCopier.fit(levels, mode)) {
-                CountSaver.Progress earlier =
-                        CountSaver.Progress.of(MomentCopier.load(task.forest, mode, packed, levels));
-                if (saved.complete()) {
-                    reachability.restore(mode, earlier.moments());
-                } else {
-                    reachability.beginWith(mode, earlier);
-                }
+                sets.put(index, new ArrayList<>(Ints.asList(MomentCopier.load(task.forest, mode, packed, levels))));
+            }
+        });
+        List<CountHistory.Known> history = new ArrayList<>();
+        for (int index : requireNonNullElse(saved.turns(), List.<Integer>of()).reversed()) {
+            if (sets.containsKey(index)) {
+                history.add(new CountHistory.Known(index, sets.get(index).removeLast()));
+            }
+        }
+        if (saved.turns() != null && sets.size() == saved.moments().size()) {
+            reachability.recall(history.reversed());
+        } else {
+            reachability.noteGap();
+        }
+        sets.forEach((index, own) -> {
+            if (saved.complete()) {
+                reachability.restore(task.modes.get(index), own.getFirst());
+            } else {
+                reachability.beginWith(task.modes.get(index), CountSaver.Progress.of(own));
             }
         });
     }

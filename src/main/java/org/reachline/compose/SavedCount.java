@@ -2,6 +2,7 @@ package org.reachline.compose;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.PackedSets;
 import org.reachline.model.task.Share;
 
@@ -12,7 +13,9 @@ import org.reachline.model.task.Share;
  * @param work what it has taken, in the unit of a {@link org.reachline.compose.diagram.Meter}
  * @param complete whether those are all moments
  * @param levels for each configuration, the places of each level from the top down
- * @param moments for each configuration that has any: those, and then their {@link CountSaver.Progress#doneParts}
+ * @param moments for each configuration that has any: those, then their {@link CountSaver.Progress#doneParts}, and then what it had
+ *     after each of its {@code turns}
+ * @param turns the configuration of each turn in the {@link CountHistory}, which far traces follow. Null if that is not saved.
  * @param shares the counts of the configurations whose states and edges are counted
  */
 public record SavedCount(
@@ -21,6 +24,7 @@ public record SavedCount(
         boolean complete,
         Map<Integer, List<int[]>> levels,
         Map<Integer, PackedSets> moments,
+        @Nullable List<Integer> turns,
         Map<Integer, Share> shares) {
     /**
      * The order of its levels.

@@ -1,10 +1,12 @@
 package org.reachline.compose;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -134,7 +136,7 @@ class SavedCountTest {
         Map<Integer, Share> marked = Maps.transformValues(
                 last.shares(),
                 share -> new Share(share.states(), BigInteger.TEN, share.neverFired(), share.switchOnly()));
-        SavedCount altered = new SavedCount(last.order(), last.work(), true, last.levels(), last.moments(), marked);
+        SavedCount altered = new SavedCount(last.order(), last.work(), true, last.levels(), last.moments(), last.turns(), marked);
 
         assertThat(composer.compose(task, new Saving(Optional.of(altered), 1))
                         .outcome()
@@ -163,14 +165,19 @@ class SavedCountTest {
                 .map(seed -> {
                     Task task = seed % 4 < 2 ? RandomClaims.task(seed) : RandomModels.task(seed);
                     return savesUntilTheRightAnswer(seed % 2 == 0 ? fine : composer, task, new Dice(seed)).stream()
-                            .flatMap(count -> count.moments().values().stream())
-                            .filter(moments -> moments.roots().length > 2)
+                            .flatMap(count -> count.moments().keySet().stream().filter(mode -> doneParts(count, mode) > 1))
                             .count();
                 })
                 .sum();
 
         assertThat(savesBelowTheTop).isGreaterThan(SEEDS / 4);
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    private static int doneParts(SavedCount count, int configuration) {
+        return requireNonNull(count.moments().get(configuration)).roots().length
+                - 1
+                - Collections.frequency(requireNonNull(count.turns()), configuration);
     }
 
     /** Each life goes on from the save of the one before, and each but the last ends with its own first save. */

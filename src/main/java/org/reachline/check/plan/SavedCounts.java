@@ -19,7 +19,7 @@ import org.reachline.platform.store.StoreUnreachableException;
  * on other nodes, and the latest whole one then stands in.
  */
 final class SavedCounts {
-    private static final byte[] KIND = "count 2 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] KIND = "count 3 ".getBytes(StandardCharsets.US_ASCII);
     private static final int SLOTS = 4;
 
     /** The loss of three nodes in seven takes one piece in seven, so there should be few. It is near the most that the store takes. */

@@ -17,7 +17,7 @@ import org.reachline.model.task.Progress;
  * <p>The {@link MethodPolicy} says which method is due, and at least one is while either may still answer. The others may
  * have cores that would be idle: a search as soon as it promises to win by them, and every <i>long shot</i> once enough processor
  * time has gone unused while the task lasted. Further compositions take idle cores too: a few to count in other ways once the first
- * has counted for long, and one for each further property once it judges.
+ * has counted for long, and one for each further property once it has worked for long and judges.
  */
 public final class MethodRace {
     /** A search that is silent for this long loses its forecast's right to work alone, well before it counts as stuck. */
@@ -26,11 +26,14 @@ public final class MethodRace {
     /** This much unused processor time pays for each long shot: a few seconds of a large cluster, or minutes of a small machine. */
     private static final long IDLE_MILLIS_PER_LONG_SHOT = 1_000_000;
 
-    /** A task that a composition answers sooner is not worth the start of others, which must load its count. */
-    private static final long LEAST_MILLIS_FOR_JUDGING_HELP = 3_000;
+    /**
+     * Others need seconds to load the count. On a line with 40 modes that is answered in 15 s, they doubled the processor time and gained
+     * nothing: see {@code journal/one-task-on-many-cores.md}.
+     */
+    private static final long LEAST_MILLIS_FOR_JUDGING_HELP = 20_000;
 
-    /** Most counts end sooner, and the first composition has then had its own trials of other orders. */
-    private static final long LEAST_MILLIS_FOR_COUNTING_HELP = 10_000;
+    /** Other ways begin from nothing and are at best about twice as fast, so they cannot overtake a short count. */
+    private static final long LEAST_MILLIS_FOR_COUNTING_HELP = 15_000;
 
     /**
      * In a cold process a first, short composition may be given up before it has shown any of its states. Its next turn would come only after

@@ -79,6 +79,6 @@ final class SavedCountsTest {
     }
 
     private static SavedCount count(long work) {
-        return new SavedCount(new SavedCount.Order(0, false), work, false, Map.of(), Map.of(), Map.of());
+        return new SavedCount(new SavedCount.Order(0, false), work, false, Map.of(), Map.of(), null, Map.of());
     }
 }

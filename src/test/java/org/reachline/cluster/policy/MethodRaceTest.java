@@ -264,12 +264,12 @@ final class MethodRaceTest {
 
     @ParameterizedTest
     @CsvSource({
-        "2000, true, 10, 0",
-        "4000, true, 10, 7",
-        "4000, true, 3, 2",
-        "4000, true, 1, 0",
-        "8000, false, 10, 0",
-        "12000, false, 0, 3"
+        "19000, true, 10, 0",
+        "21000, true, 10, 7",
+        "21000, true, 3, 2",
+        "21000, true, 1, 0",
+        "13000, false, 10, 0",
+        "17000, false, 0, 3"
     })
     void furtherCompositionsHelpWithALongCountAndWithProperties(long millis, boolean judging, int claims, int helpers) {
         MethodRace race = new MethodRace(new RaceTerms(true, claims, new Forecast(true, 50_000, 1)), Long.MAX_VALUE);
@@ -297,10 +297,10 @@ final class MethodRaceTest {
     @Test
     void furtherCompositionsGoOnWhenTheFirstStalls() {
         MethodRace race = new MethodRace(new RaceTerms(true, 0, null), Long.MAX_VALUE);
-        race.observe(search(0, 0), 0, composition(12_000, 100_000_000_000L, false), 8, 12_000);
+        race.observe(search(0, 0), 0, composition(17_000, 100_000_000_000L, false), 8, 17_000);
         List<Entitlement> before = race.decide(Set.of(), 8).subList(COMPOSITION + 1, RunRole.LANES);
 
-        race.observe(search(0, 0), 0, composition(100_000, 100_000_000_000L, false), 8, 88_000);
+        race.observe(search(0, 0), 0, composition(100_000, 100_000_000_000L, false), 8, 83_000);
 
         assertThat(race.decide(Set.of(), 8).subList(COMPOSITION + 1, RunRole.LANES))
                 .contains(Entitlement.ONE_IDLE_CORE)

@@ -247,8 +247,8 @@ final class PlannedRun implements TaskRun {
     }
 
     /** Says that the calling thread composes from now on. */
-    Budget beginComposing(Task task, CountCheckpoints checkpoints) {
-        ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
+    Budget beginComposing(Task task, CountCheckpoints checkpoints, TraceAllowance traces) {
+        ComposingBudget budget = new ComposingBudget(this, options, traces);
         if (options.method() == CheckOptions.Method.AUTO && ClockSetKind.hasLongTimers(new Nets(task))) {
             budget.showOnlyFirstState();
         }

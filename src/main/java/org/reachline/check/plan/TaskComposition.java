@@ -17,6 +17,7 @@ import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
+import org.reachline.model.task.TraceAllowance;
 import org.reachline.model.task.Work;
 import org.reachline.platform.failure.Defects;
 import org.reachline.platform.failure.NoVerdictException;
@@ -55,7 +56,6 @@ final class TaskComposition {
                 readers);
     }
 
-    /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
     Answer answer() {
         Task task = CanonicalTask.decode(bytes);
         // A further composition counts in a way of its own, and must not replace the progress of the first.
@@ -63,15 +63,29 @@ final class TaskComposition {
         Optional<SavedCount> earlier = saved.join().filter(count -> !counts.isLoaded() && (first || count.complete()));
         earlier.ifPresent(count -> LOG.info(
                 "A composition goes on from a saved count that is {}", count.complete() ? "complete" : "partial"));
+        boolean resumes = first && (earlier.isPresent() || run.role.afterFailure());
         Budget budget = run.beginComposing(
                 task,
                 first
                         ? new CountCheckpoints(earlier, saves::add, results::inBackground)
-                        : CountCheckpoints.onlyReading(earlier));
+                        : CountCheckpoints.onlyReading(earlier),
+                new TraceAllowance(
+                        TraceAllowance.LEAST_MILLIS, resumes ? saves::beginTracing : () -> 0));
+        try {
+            return composeOrBeginAfresh(task, budget, earlier.isPresent());
+        } finally {
+            if (!run.isSuspending()) {
+                saves.endTracing();
+            }
+        }
+    }
+
+    /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
+    private Answer composeOrBeginAfresh(Task task, Budget budget, boolean hasSave) {
         try {
             return composeUnlessOvertaken(task, budget);
         } catch (RuntimeException | VirtualMachineError failure) {
-            if ((counts.known().isEmpty() && earlier.isEmpty())
+            if ((counts.known().isEmpty() && !hasSave)
                     || failure instanceof InterruptedAttemptException
                     || (failure instanceof NoVerdictException && !Failures.isOutOfMemory(failure))) {
                 throw failure;

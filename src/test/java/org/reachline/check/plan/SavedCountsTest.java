@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import org.junit.jupiter.api.Test;
 import org.reachline.compose.SavedCount;
+import org.reachline.model.task.TraceAllowance;
 import org.reachline.platform.store.Store;
 
 final class SavedCountsTest {
@@ -76,6 +77,30 @@ final class SavedCountsTest {
         };
 
         assertThat(new SavedCounts(rearranged, TASK).latest(true)).contains(count(1));
+    }
+
+    /** Each life knows the verdicts after 10 s, and is lost after 40 s. */
+    @Test
+    void aSearchForTracesThatIsAlwaysLostEndsAtLastAndTheNextCheckHasAllItsTime() {
+        int lives = 0;
+        boolean spent = false;
+        while (!spent && lives < 100) {
+            lives++;
+            SavedCounts saves = new SavedCounts(store, TASK);
+            spent = beginTracing(saves).isSpent(40_000);
+            if (spent) {
+                saves.endTracing();
+            }
+        }
+
+        assertThat(lives).isEqualTo(6);
+        assertThat(beginTracing(new SavedCounts(store, TASK)).isSpent(230_000)).isFalse();
+    }
+
+    private static TraceAllowance beginTracing(SavedCounts saves) {
+        TraceAllowance traces = new TraceAllowance(TraceAllowance.LEAST_MILLIS, saves::beginTracing);
+        traces.begin(10_000);
+        return traces;
     }
 
     private static SavedCount count(long work) {

@@ -93,7 +93,27 @@ That was not run again on separate machines. Twelve node processes with 1 GB the
 | `KILL`, beside other work on those cores | 180 to 240 s | Not observed | **None in 330 s** |
 
 Every life went on from a save. **But the job did not end, since this line breaks an invariant.** The calm run finds that trace in 5 s, with the history of its count. A resumed one has no history, so it counts again towards the goal, and that takes longer than a life. The stacks of the `TERM` run showed this, and I infer it for the other. My harness had stopped at the edges, and so hid it.
-The mend is to save the history's turns as further roots, which `PackedSets` can hold. Until then, a composition ends under such faults only if its traces are near.
+
+## Saving the history
+
+A fourth model mended that. A save now holds what each configuration had after each turn, as further roots of the same packed diagrams. On the long line those are four sets, which share most of their nodes: the largest save grew from 26 to 28 MB.
+If the history finds no room, the save is made without it. A history with gaps, as lemmas leave them, is not saved.
+
+In one process the resumed line then found its three traces in 6 s. That run showed a second unsaved tail: copying the markings for later queries took 14 s, for 1.5 when calm, since saved edges spare the set of states that it needs. A composition without properties that has such edges now keeps no markings.
+
+Twelve node processes with 1 GB each, on a quiet machine of 32 cores that ran all eight clusters at once. Each minute the busy worker and others, three in all, were replaced. All counts were exact.
+
+| | Before | Now | Against calm; the aim is 1.5 |
+|---|---|---|---|
+| Calm | 153 s | 141 and 145 s | |
+| `TERM` | No end | 136, 136 and 136 s | 0.95 |
+| `KILL` | No end | 162, 175 and 175 s | 1.13 to 1.22 |
+
+I did not find out why `TERM` beats the calm runs. With half a core on an overloaded machine, `KILL` ended in its sixth life, after 346 s. So the slow counts of the earlier table were probably the load's.
+
+**A search for a trace can still outlast a life,** when the history has gaps, was dropped for memory, or has one turn. Saving that search would mean saving four kinds of them. But it has a time allowance already, which merely began anew in each life.
+The store now counts the searches that resumed compositions begin and do not end. After two, each halves the allowance, so the job ends with its counts and verdicts, and says that the trace is left out. Only a test of the parts covers that; no cluster was run into it.
+One mode's edges, or one property, that take longer than every life still never end.
 
 ## What it does not save
 

@@ -52,9 +52,9 @@ final class CountHistory implements AutoCloseable {
     /** Returns all turns from the first on. They must not be forgotten. */
     List<Known> inOrder() {
         return turns.entries().stream()
-                        .sorted(Comparator.comparingInt(turn -> turn.getValue().number))
-                        .map(turn -> new Known(turn.getKey(), turn.getValue().moments.get()))
-                        .toList();
+                .sorted(Comparator.comparingInt(turn -> turn.getValue().number))
+                .map(turn -> new Known(turn.getKey(), turn.getValue().moments.get()))
+                .toList();
     }
 
     TimeSaturation.Milestones milestonesOf(SymbolicConfiguration mode) {

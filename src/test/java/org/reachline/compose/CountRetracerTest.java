@@ -9,10 +9,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.reachline.platform.store.Cbor;
-import org.reachline.testing.Dice;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
@@ -21,11 +19,13 @@ import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Store;
 import org.reachline.property.ReachableSets;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.space.Spaces;
 import org.reachline.testing.CyclingLines;
+import org.reachline.testing.Dice;
 
 /** Set {@code -Dreachline.seeds=10000} for a long run. */
 class CountRetracerTest {

@@ -136,7 +136,8 @@ class SavedCountTest {
         Map<Integer, Share> marked = Maps.transformValues(
                 last.shares(),
                 share -> new Share(share.states(), BigInteger.TEN, share.neverFired(), share.switchOnly()));
-        SavedCount altered = new SavedCount(last.order(), last.work(), true, last.levels(), last.moments(), last.turns(), marked);
+        SavedCount altered =
+                new SavedCount(last.order(), last.work(), true, last.levels(), last.moments(), last.turns(), marked);
 
         assertThat(composer.compose(task, new Saving(Optional.of(altered), 1))
                         .outcome()
@@ -165,7 +166,8 @@ class SavedCountTest {
                 .map(seed -> {
                     Task task = seed % 4 < 2 ? RandomClaims.task(seed) : RandomModels.task(seed);
                     return savesUntilTheRightAnswer(seed % 2 == 0 ? fine : composer, task, new Dice(seed)).stream()
-                            .flatMap(count -> count.moments().keySet().stream().filter(mode -> doneParts(count, mode) > 1))
+                            .flatMap(count ->
+                                    count.moments().keySet().stream().filter(mode -> doneParts(count, mode) > 1))
                             .count();
                 })
                 .sum();

@@ -69,8 +69,7 @@ final class TaskComposition {
                 first
                         ? new CountCheckpoints(earlier, saves::add, results::inBackground)
                         : CountCheckpoints.onlyReading(earlier),
-                new TraceAllowance(
-                        TraceAllowance.LEAST_MILLIS, resumes ? saves::beginTracing : () -> 0));
+                new TraceAllowance(TraceAllowance.LEAST_MILLIS, resumes ? saves::beginTracing : () -> 0));
         try {
             return composeOrBeginAfresh(task, budget, earlier.isPresent());
         } finally {

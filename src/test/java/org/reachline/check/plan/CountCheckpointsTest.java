@@ -43,6 +43,8 @@ class CountCheckpointsTest {
         resumed.save(() -> Optional.of(COUNT), List.of(5_000L, 6_000L).iterator()::next);
         background.getFirst().run();
 
+        resumed.poll(13_999, false);
+        assertThat(resumed.isDue()).isFalse();
         resumed.poll(14_000, false);
         assertThat(resumed.isDue()).isTrue();
     }

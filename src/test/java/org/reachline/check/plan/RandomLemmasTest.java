@@ -142,7 +142,7 @@ final class RandomLemmasTest {
                 replaceOne(
                                 text,
                                 dice,
-                                "(?m)(?<!->\\n)^ *(transition \\w+ : \\w+(\\[\\d, inf])? -> \\w+)$",
+                                "(?m)(?<!->\\n)^ *(transition \\w+ : \\w+(\\[\\d, \\w+])? -> \\w+)$",
                                 _ -> "anytime $1")
                         .replaceAll("(?m)^ *(anytime )+", "anytime ");
             default ->

@@ -88,7 +88,7 @@ public interface Catalog {
             return Set.of();
         }
 
-        /** Completes once a majority has confirmed, after this call, that this lead stands. */
+        /** Completes once a majority has confirmed, after this call, that this lead stands. All that it has inherited is then durable too. */
         CompletableFuture<Void> confirm();
 
         /** Applies all changes or none, in the order of the calls. After a failure the changes may still apply. */

@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.UnreadableException;
 import org.reachline.catalog.leftover.Leftovers;
@@ -34,8 +35,11 @@ final class Roles implements EventLoop.Handler {
     /** The present term of leadership. */
     record Term(Catalog.Lead lead, Leader leader, PrometheusMeterRegistry meters) {}
 
-    /** A lead that serves nobody yet, since leftover copies may hold jobs that it would deny or run again. */
-    private record Opening(Catalog.Lead lead, Ledgers ledgers, CompletableFuture<Void> merged) {}
+    /**
+     * A lead that serves nobody yet. Leftover copies may hold jobs that it would deny or run again, and the last writes that it inherits are
+     * durable only once it has been confirmed.
+     */
+    private record Opening(Catalog.Lead lead, Ledgers ledgers, CompletableFuture<Void> ready) {}
 
     private final Peer self;
     private final Catalog catalog;
@@ -124,7 +128,7 @@ final class Roles implements EventLoop.Handler {
             if (term.isEmpty() && opening.isEmpty()) {
                 opening = catalog.lead().filter(lead -> !lead.ended().isDone()).map(this::open);
             }
-            serveIfMerged();
+            serveIfReady();
             term.ifPresent(held -> held.leader().tick());
         });
         if (worker.leader().isEmpty()) {
@@ -159,14 +163,15 @@ final class Roles implements EventLoop.Handler {
         Ledgers ledgers = Ledgers.open(lead, self, environment, limits);
         CompletableFuture<Void> merged =
                 leftovers.collect(new LeftoverImporter(lead, ledgers, environment), catalog.members(), lead.ended());
-        if (!merged.isDone()) {
-            var _ = merged.thenRun(() -> environment.execute(() -> asLeader(this::serveIfMerged)));
+        CompletableFuture<Void> ready = CompletableFuture.allOf(merged, lead.confirm());
+        if (!ready.isDone()) {
+            var _ = ready.thenRun(() -> environment.execute(() -> asLeader(this::serveIfReady)));
         }
-        return new Opening(lead, ledgers, merged);
+        return new Opening(lead, ledgers, ready);
     }
 
-    private void serveIfMerged() {
-        opening.filter(begun -> begun.merged().isDone()).ifPresent(begun -> {
+    private void serveIfReady() {
+        opening.filter(begun -> begun.ready().state() == Future.State.SUCCESS).ifPresent(begun -> {
             opening = Optional.empty();
             term = Optional.of(begin(begun.lead(), begun.ledgers()));
         });

@@ -147,7 +147,11 @@ final class Fleet {
 
     /** Tells whether all of an earlier leader's nodes are here, but perhaps for one member of the catalog. */
     boolean lacksAtMostOneMember() {
-        return expectedNodes > 1 && hosts.size() >= expectedNodes - (allMembersUp() ? 0 : 1);
+        return lacksAtMostOneNode() && missing.size() <= 1 && catalog.containsAll(missing.keySet());
+    }
+
+    boolean expectsSeveralNodes() {
+        return expectedNodes > 1;
     }
 
     boolean allMembersUp() {

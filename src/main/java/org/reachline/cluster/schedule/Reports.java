@@ -92,7 +92,7 @@ final class Reports {
     /** Whether a job need not wait for the takeover: it is new, or it is short and all nodes but the lost leader have said what they hold. */
     boolean mayHurry(ScheduledJob job) {
         return job.ofThisLead
-                || (fleet.lacksAtMostOneNode() && job.owner.expressJob().equals(Optional.of(job)));
+                || (fleet.lacksAtMostOneMember() && job.owner.expressJob().equals(Optional.of(job)));
     }
 
     void handle(WorkerHost host, Report report) {

@@ -59,6 +59,7 @@ public final class Scheduler {
     public Scheduler(Lead lead, NodeLedger.Nodes formerNodes) {
         this.lead = lead;
         fleet = new Fleet(lead.self(), lead.environment().isLocal());
+        fleet.setCatalog(lead.catalogMembers().get());
         drivers = new Drivers(lead, fleet, replies);
         runs = new Runs(lead, replies);
         attempts = new Attempts(lead, fleet, runs, log);
@@ -111,7 +112,7 @@ public final class Scheduler {
     /** {@code undeliveredBytes} gives the cargo of the orders that the worker has not yet acknowledged. */
     public void join(Report.Hello hello, Consumer<LeaderOrder> orders, LongSupplier undeliveredBytes) {
         fleet.add(new WorkerHost(hello, orders, undeliveredBytes, now()));
-        takeover.joined(now(), fleet.lacksAtMostOneMember());
+        takeover.joined(now(), fleet.expectsSeveralNodes() && fleet.lacksAtMostOneMember());
     }
 
     public void leave(String node) {

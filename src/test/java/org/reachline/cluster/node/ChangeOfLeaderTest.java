@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.transport.Peer;
 
 /** What a new leader makes of the jobs that it inherits. */
 class ChangeOfLeaderTest {
@@ -73,6 +74,39 @@ class ChangeOfLeaderTest {
                 .isTrue();
         cluster.finish(HOUR_MILLIS);
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    /** The lost leader's last writes may be on a majority, and yet lack the copy that a start without one member relies on. */
+    @Test
+    void aNewLeaderServesNothingThatItInheritsUntilItsLeadIsConfirmed() {
+        Simulation cluster = Simulation.settled(5);
+        SimulatedNode elected = cluster.node(cluster.members.getLast());
+        cluster.catalog.elect(elected.peer);
+        cluster.catalog.stall(2_000);
+
+        assertThat(cluster.time.runUntil(() -> elected.life().roles.term().isPresent(), 1_900))
+                .isFalse();
+        assertThat(cluster.time.runUntil(() -> elected.life().roles.term().isPresent(), 1_000))
+                .isTrue();
+    }
+
+    @Test
+    void aWorkerThatIsLateForATakeoverKeepsItsSearchThoughAMemberHasLongBeenDead() {
+        Simulation cluster = Simulation.settled(6);
+        cluster.node(cluster.members.get(1)).kill();
+        cluster.time.pass(HOUR_MILLIS);
+        SimulatedClient client = cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.composition(0, 60)));
+        cluster.time.pass(10_000);
+        Peer worker = cluster.attempts.getFirst().spec.members().getFirst().peer();
+        assertThat(worker).isNotIn(cluster.members);
+
+        cluster.node(worker).pause(1_800);
+        cluster.catalog.crash(cluster.catalog.leader());
+        cluster.catalog.elect(cluster.members.getLast());
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).hasSize(1);
     }
 
     @Test

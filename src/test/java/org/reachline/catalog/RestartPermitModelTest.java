@@ -24,7 +24,7 @@ import org.reachline.testing.MemoryNetwork;
 /**
  * A seeded model of the rule in {@link RestartPermit}, with Raft's elections and lost entries, and without messages. After each acknowledgement it
  * tries every power cut: any one member is away, and any minority's worth of disks, of members or witnesses, is back at any of its earlier states.
- * Those are never most of the named members, which come first.
+ * Those are never most of the named members, which come first, unless that is a single disk.
  */
 class RestartPermitModelTest {
     private static final int HISTORIES = 400;
@@ -59,7 +59,7 @@ class RestartPermitModelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 3, 1", "3, 3, 2", "3, 4, 1", "3, 5, 0", "3, 5, 2", "4, 4, 1", "5, 5, 1", "5, 5, 2"})
+    @CsvSource({"1, 3, 1", "2, 3, 1", "3, 3, 1", "3, 3, 2", "3, 4, 1", "3, 5, 0", "3, 5, 2", "4, 4, 1", "5, 5, 1", "5, 5, 2"})
     void noFoundingWithoutAMemberLacksAnAcknowledgedWrite(int named, int members, int witnesses) {
         List<Model> runs = runs(named, members, witnesses, Flaw.NONE);
 
@@ -168,7 +168,7 @@ class RestartPermitModelTest {
             Set<Integer> nodes =
                     new HashSet<>(IntStream.range(0, disks.size()).boxed().toList());
             for (Set<Integer> older : Sets.combinations(nodes, images)) {
-                if (older.stream().filter(node -> node < named).count() > named / 2) {
+                if (older.stream().filter(node -> node < named).count() > Math.max(1, named / 2)) {
                     continue;
                 }
                 List<List<Log>> choices = IntStream.range(0, disks.size())

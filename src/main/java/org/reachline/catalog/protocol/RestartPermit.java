@@ -13,7 +13,7 @@ import org.reachline.platform.transport.Peer;
  * <em>witness</em>: a worker that stores only how far the log goes. A founding without one member hears all other members and all witnesses. So it
  * hears as many of those copies as a majority, and one of them is right although any minority of the disks are older images.
  *
- * <p>A write that all named members have is acknowledged too, so that all workers may be lost at once. A founding hears most of those members.
+ * <p>A write that all named members have is acknowledged too, if they are at least three, so that all workers may be lost at once. A founding hears most of those members.
  *
  * <p>A permit is first written, and granted only once that write is acknowledged. It ends by the same two steps in reverse. So a log that shows it
  * as granted proves that every later leader has kept to it, until a write that such a founding would see. See {@code journal/restart-permits.md}.
@@ -26,6 +26,9 @@ public record RestartPermit(
         String catalogId, long number, Group members, Set<String> named, List<Peer> witnesses, boolean granted) {
     /** Ends with the version of the format. A leader keeps to every version, so a later one needs a later protocol. */
     public static final String KEY = "catalog/restart-permit/2";
+
+    /** Of fewer named members, one may be away and the other an image. The operator leaves so few by removing members from a grown catalog. */
+    private static final int LEAST_NAMED = 3;
 
     /** Reads the value of {@link #KEY}, unless it is absent or void. */
     public static Optional<RestartPermit> of(Optional<byte[]> value, String catalogId) {
@@ -45,7 +48,7 @@ public record RestartPermit(
     /** Tells whether a write may be acknowledged that the members with these names have synced, and perhaps a witness. */
     public boolean isMetBy(Set<String> holders, boolean isAttested) {
         return holders.size() + (isAttested ? 1 : 0) >= copiesFor(members)
-                || (!named.isEmpty() && holders.containsAll(named));
+                || (named.size() >= LEAST_NAMED && holders.containsAll(named));
     }
 
     public RestartPermit withGrant(boolean isGranted) {

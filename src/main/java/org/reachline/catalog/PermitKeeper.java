@@ -55,7 +55,7 @@ final class PermitKeeper {
                 .filter(permit ->
                         permit.allowsFoundingOf(members) && permit.named().equals(plan.namedIfAllPresent()))
                 .filter(permit -> !permit.witnesses().isEmpty() || mayLackWitness)
-                .filter(permit -> permit.witnesses().size() >= wanted.size() && allAnswer(permit))
+                .filter(permit -> permit.witnesses().size() >= wanted.size() && allAttest(permit, reach))
                 .isPresent()) {
             return List.of();
         }
@@ -103,8 +103,9 @@ final class PermitKeeper {
                 .anyMatch(witness -> names.contains(witness.name()));
     }
 
-    private boolean allAnswer(RestartPermit permit) {
-        return permit.attesting(Reach.NONE)
+    /** A witness that also knows of the writes that did not need it objects even to images of most members. One that cannot write is found early. */
+    private boolean allAttest(RestartPermit permit, Reach reach) {
+        return permit.attesting(reach)
                         .sendToAll(transport, permit.witnesses(), Census.TIMEOUT)
                         .size()
                 == permit.witnesses().size();

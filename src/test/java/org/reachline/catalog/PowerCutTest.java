@@ -254,9 +254,50 @@ class PowerCutTest {
 
     @Test
     @StdIo
+    void theyWaitIfAllThatReturnAreImagesThoughTheWriteNeededNoWitness(StdErr log) throws IOException {
+        try (TestGroup group = witnessedGroup(3)) {
+            group.backUpInTurn(List.of("a", "b"));
+            group.put("job", "acknowledged");
+            group.awaitWitnessed();
+            group.cutPower();
+            group.restoreAsImage("a");
+            group.restoreAsImage("b");
+
+            group.start(List.of("a", "b", "w"));
+
+            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("w knows of later writes"));
+            assertThat(group.leads()).as("the leads that would deny the job").isEmpty();
+            group.start("c");
+            assertThat(group.get("job")).isEqualTo("acknowledged");
+        }
+    }
+
+    @Test
+    void aWitnessThatCannotWriteIsGivenUpBeforeAWriteNeedsIt() throws IOException {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = witnessedGroup(3)) {
+            Path note = group.folder("w").resolve("attested");
+            disks.hang((operation, file) -> operation == FaultyDisks.Operation.FORCE && file.startsWith(note));
+            try {
+                group.put("early", "acknowledged");
+                awaitTrue(() -> group.leads().values().stream()
+                        .anyMatch(lead -> lead.get(RestartPermit.KEY).isEmpty()));
+
+                group.stop("a");
+
+                group.put("job", "acknowledged");
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
+    @Test
+    @StdIo
     void aWitnessThatWasRestoredFromABackupShowsNothing(StdErr log) throws IOException {
         try (TestGroup group = witnessedGroup(5)) {
             group.backUpInTurn(List.of("a", "b"));
+            group.awaitWitnessed();
             group.backUp("w");
             writeOnlyToTwoOlderImagesAndTheAbsentMember(group);
             group.restore("w");
@@ -275,6 +316,7 @@ class PowerCutTest {
     void imagesOfTwoMembersAndTheWitnessDenyNothingWhileAThirdStaysAway() throws IOException {
         try (TestGroup group = witnessedGroup(5)) {
             group.backUpInTurn(List.of("a", "b"));
+            group.awaitWitnessed();
             // A link keeps the file's identity, as an image does.
             Path note = Folders.list(group.folder("w").resolve("attested")).getFirst();
             Path image = Files.createLink(root.resolve("note"), note);

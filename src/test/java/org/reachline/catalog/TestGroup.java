@@ -36,6 +36,7 @@ import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.Reach;
 import org.reachline.catalog.protocol.RestartPermit;
 import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.catalog.raft.MemberTuning;
@@ -230,6 +231,17 @@ final class TestGroup implements AutoCloseable {
                                 permit.allowsFoundingOf(awaitRun(lead.getKey()).invited())
                                         && succeeds(lead.getValue().confirm())))
                 .findAny());
+    }
+
+    /** Waits until all witnesses know of the last write. Their notes then stay as they are until the next. */
+    void awaitWitnessed() {
+        RestartPermit permit = awaitPermit();
+        RunStanding goal = awaitRun(leader());
+        Reach last = new Reach(goal.group(), goal.last(), 0);
+        awaitTrue(() -> permit.attesting(Reach.NONE).sendToAll(observer, permit.witnesses(), PATIENCE).values().stream()
+                        .filter(known -> !last.isBeyond(known))
+                        .count()
+                == permit.witnesses().size());
     }
 
     /** Starts nodes, makes them members, and returns all members. */

@@ -35,6 +35,13 @@ If that one answers first, it gets the request. Commands 13 s after the pause to
 
 **A wrong guess:** that the work after the election was slow since the nodes had to find the new leader. All had its session within 0.3 s. A log of every wait in the store showed the cause.
 
+## What a tester found
+
+A model that wrote none of this read the hold, the client's probes and the store's doubt, and found no way to a second job or a stale answer. Each repeat carries its key, and each answer that can age is confirmed.
+
+Both the early end and the express lane counted the nodes, and took any one that was missing for the lost leader. If the former leader was alive, the last worker to join could lose its running task to a second attempt, in a simulation after a delay of 0.6 s.
+The missing node must now be a member. The former leader's own tasks are still given up if it returns over 0.4 s after the others, where it had 2.5 s. That costs their work since the last checkpoint.
+
 ## The limit
 
 A follower stands after 1.2 to 2.1 s of silence, and the new leader served about 0.3 s later. A check that arrives with the pause, or that the paused node was working on, cannot begin before that.

@@ -184,3 +184,17 @@ No other model has checked these yet.
 | `SchedulingTest`, a paused member whose machine then dies | It is paused for 4 s, and no longer for 10, after which it would be gone anyway. The 3.3 s that follow are the same. |
 | `SimulationTest`, judging on one disk | No longer a known issue. Its node now has spares, without which no checkpoint had a second copy. The hour is the same. |
 | `RepairTest`, a suspended search | Back to its first form. Its two further seeds gave way to a test in which the only owner always leaves. |
+
+## With four copies in a grown catalog
+
+A model that did not write these changes compared them with 4d72f6a3.
+
+| Test | Judgement |
+|---|---|
+| `SlowSyncTest` | Rightly changed. It allows 60 s where it had ten syncs, which no page promises, and the syncs stay slow throughout. |
+| `RestartPermitModelTest` | Stricter, with the real rule and more images. It lost the layouts of four or six members without a witness, which get no permit any more. It had come to skip a single image of a sole named member, and no longer does. |
+| `HealingTest` | As strict: it expects the witness that the rule now has. |
+| `RemoteJobServiceTest` | As strict for a new leader. Other refusals of a successor, such as overload, now go to the client at once. |
+| `TestGroup.backUpInTurn` | It only waits for more before the fault. |
+
+That model made two tests in `PowerCutTest` wait until the witness's note is at rest before they copy it. Nobody else has checked that.

@@ -24,7 +24,7 @@ Writing to every live member does not help, since C and D are not live. Neither 
 | Option | Verdict |
 |---|---|
 | Trust the marks of the disks, and go on with any four of five | Not built. It gives up 3, and the model finds its denials. |
-| Workers note the latest position when they happen to hear it | Not built. It only makes those denials rarer. |
+| Workers note the latest position when they happen to hear it | Not enough. It only makes those denials rarer. |
 | A sixth, or fourth, full member | Safe, since all but one of 2*f* + 2 meet every majority *f* + 1 times. Not built: three members that grow to six stall when all workers are released, and a new member needs seconds and a whole copy. |
 | Remove a silent member after a few seconds | Not built. It mends three members only, and every restart would cost a copy of the catalog. |
 | **A permit: each write is on *f* + 2 nodes, of which one may be a witness** | Built. It gives up 1 only while the last witness and *f* members are away together. |
@@ -33,11 +33,11 @@ Writing to every live member does not help, since C and D are not live. Neither 
 
 A `RestartPermit` is a value in the catalog's table. It lists the members, which of them are named, and up to two witnesses. A write then needs *f* + 2 copies.
 
-- While the table holds it, the leader acknowledges a write once that many have synced it. A witness stores only the log's position, and is asked only if the members are too few after 20 ms.
+- While the table holds it, the leader acknowledges a write once that many have synced it. A witness stores only the log's position. A write waits for it only if the members are too few after 20 ms, and it is [told of the others](#a-count-of-the-faults) five times a second.
 - The leader writes it, and grants it in a second write. It ends it in two writes as well, as soon as a witness is silent or before a member is removed. A majority is then enough again.
 - A founding may lack one member if the best copy shows a granted permit for these members, all others have their own disks, and every witness answers with a position that this copy reaches.
 
-The copies are a majority of the present members and one more, so *f* is any minority of them. A write that all named members have is acknowledged too, since the loss of all workers at once would otherwise stall a catalog that has grown.
+The copies are a majority of the present members and one more, so *f* is any minority of them. A write that all named members have is acknowledged too, if they are at least three, since the loss of all workers at once would otherwise stall a catalog that has grown.
 The first version took *f* from the named members alone, which [was too lax](#two-limits-that-had-grown).
 
 **The argument.** The best copy shows the grant, so the first of the two writes was committed, and every later leader has it. Take an acknowledged write after that one.
@@ -51,7 +51,7 @@ so there the founder first waits the 30 s for which a note counts. The new group
 could outrank the later group, by its serial. A second reading of the argument found this, and no test. Now a founding without a member raises the serial by 2^32, and has the witnesses store it first. `PowerCutTest` has the case.
 
 **The model** is `RestartPermitModelTest`. It was written after the argument and beside the code, and changed neither. It has elections and lost entries, and no messages. After each acknowledgement in 400 seeded histories,
-it tries every absent member with every *f* disks at every earlier state. It finds no denial for eight layouts. It finds some if a majority is enough, if no witness or only one is heard, if an empty disk counts, if no grant is needed, or if the permit is granted or ended in one step.
+it tries every absent member with every *f* disks at every earlier state. It finds no denial for ten layouts. It finds some if a majority is enough, if no witness or only one is heard, if an empty disk counts, if no grant is needed, or if the permit is granted or ended in one step.
 
 ## Where it still stalls, or could be wrong
 
@@ -96,7 +96,7 @@ A last reading of the promises found that the permit had widened two limits. A f
 
 `GrownCatalogTest` has the first and the last two, and the model the second. Each of the two tests leads at once, without the job, if its part of the mend is taken out.
 
-**What is left** are three cases. In each, every node that acts sees exactly what it sees in a case where it must act. Each has a test that is marked as a known issue.
+**What is left** are three cases, whose faults are [counted below](#a-count-of-the-faults). In each, every node that acts sees exactly what it sees in a case where it must act. Each has a test that is marked as a known issue.
 
 | Case | It looks the same as | 0.6.0 |
 |---|---|---|
@@ -130,6 +130,35 @@ With just five machines, four started 28 s after a power cut, two named members 
 
 **Two tests of power cuts had each timed out once** on a busy machine. Neither failed in nine runs beside 6 or 14 busy loops on two cores, so their causes are inferred. One failed before the leader confirmed its lead, see [above](#what-a-tester-found).
 The other waits 60 s for two workers to be appointed, which one failed attempt and the minute of being passed over would explain. The tests that take backups in turn now also wait until the members and witnesses are as before.
+
+## A count of the faults
+
+A further model, which wrote none of this, read the rule and counted what each denial takes. It found two denials that took only a single image.
+
+| Denial | Mend |
+|---|---|
+| **A new leader served what it had inherited without the permit's copies.** A write is on a bare majority, and waits for a silent witness until the lead ends. The next leader then showed that result, or answered the repeated submission, since neither needs a write. The two silent nodes and one image could start without it. On real processes, with a member and the witness paused, the repeat got its id after 38 s. | A leader serves only once its lead is confirmed, which is a write under the permit. That runs beside the search for leftover copies. |
+| **"All named members" could be one or two,** for some seconds after the operator removes members from a grown catalog. One image and one absence then took all copies. The model finds that once it has those layouts. | That exception needs three named members. |
+
+The torture tests missed the first, since they read only through a confirmed lead. The model has no readers at all.
+
+In the next table, each of these is one fault: the power cut, a recovery, an image, a node that misses the write, and a member that stays away. The counts are reasoned from the code of both releases.
+
+| Case | The smallest set that denies | Faults | 0.6.0 under that set | The smallest set that denied in 0.6.0 | Decision |
+|---|---|---|---|---|---|
+| Images of most named members, as it was | Three members and a witness: the cut, two images, and the third away. Nobody need miss the write, since no witness was asked. | 4, or 6 with five named | Waited | The cut, two images, and the third misses the write: 4, or 6 with five | **Closed**, see below |
+| The same, now | Those, and every witness misses the write | 5, or 7 | Waited | The same | Stays |
+| The same, grown to five | The cut, two images, the third away, and both appointed members and every witness miss the write | 7, or 6 on five machines | Waited | 4 | Stays |
+| Images of a witness and a minority | The cut, a member that misses the write, images of another and of the witness, and the third away | 5, or 7 with five members | Waited | 4, or 6 | Stays |
+| A recovery that no witness hears of | Two members and the witness miss the recovery, and return while the recovered one is away | 5, or more with five members | Waited | A recovery while two members are only cut off: 3 | Stays |
+| The same, on two members of three | The third and the witness miss the recovery. After a cut, one of the two is an image from before, and the other away. | 6 | Waited | 3 | Stays. No page had named it. |
+
+The first row is the likely one: an operator puts last night's snapshots of all members back, and one does not start. The earlier reading had taken it to need the loss of all workers.
+The leader asked its witnesses five times a second whether they live. That call now carries the log's position, so no write waits longer, and the members wait in that case as they did in 0.6.0.
+It costs each witness up to ten small syncs a second. It also shows a witness whose disk hangs or is full, which had stayed in the permit until a bare majority needed it, and then stalled the catalog.
+A witness whose two syncs take over 2 s now ends the permit until another is enrolled. The witnesses are not told while a member is being added.
+
+So each denial that is left takes at least one fault more than one of 0.6.0, and either two images or a recovery.
 
 ## Healing
 

@@ -25,6 +25,8 @@ Three members on real processes, with every `fsync` delayed. One client submitte
 | 2.5 s | 0, 1 | 9, 0 |
 | 4 s | 0, 1 | 6, 0 |
 
+A later run had a witness too, and a client that never repeats a request. With syncs of up to 2 s every submission succeeded, in two syncs' time. With 4 s about half got 503, since a write waits for the one before it, and the leader has 5 s. No lead was lost.
+
 ## Elections
 
 An election had a fixed time too, so a leader that was lost during slow syncs got no successor until they ended.

@@ -59,7 +59,9 @@ class RestartPermitModelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 3, 1", "2, 3, 1", "3, 3, 1", "3, 3, 2", "3, 4, 1", "3, 5, 0", "3, 5, 2", "4, 4, 1", "5, 5, 1", "5, 5, 2"})
+    @CsvSource({
+        "1, 3, 1", "2, 3, 1", "3, 3, 1", "3, 3, 2", "3, 4, 1", "3, 5, 0", "3, 5, 2", "4, 4, 1", "5, 5, 1", "5, 5, 2"
+    })
     void noFoundingWithoutAMemberLacksAnAcknowledgedWrite(int named, int members, int witnesses) {
         List<Model> runs = runs(named, members, witnesses, Flaw.NONE);
 

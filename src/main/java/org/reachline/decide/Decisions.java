@@ -18,7 +18,7 @@ import org.reachline.model.task.Witness;
  * All that a {@link Board} holds at one moment, in a form that can be sent and stored. It has a meaning only beside its model.
  *
  * @param rulings by the question's place in {@link ModelQuestions#all}
- * @param configurations one for each of the model's
+ * @param configurations one for each of the model's, or none if it has only {@link #newOn new} rulings
  * @param largestSeen by property, as is the next
  * @param open how many required questions are open
  */
@@ -36,12 +36,7 @@ public record Decisions(
     /** Returns what a board holds. The longest failures are left out if they have more moves than one result can show. */
     public static Decisions of(Board board) {
         return board.withoutChange(() -> {
-            List<Question> all = board.questions().all();
-            Map<Integer, Ruling> rulings = new TreeMap<>();
-            for (int index = 0; index < all.size(); index++) {
-                int place = index;
-                board.ruling(all.get(index)).ifPresent(ruling -> rulings.put(place, ruling));
-            }
+            Map<Integer, Ruling> rulings = rulingsOn(board);
             dropLongestFailures(rulings);
             Map<Integer, Long> largest = new TreeMap<>();
             Map<Integer, Long> smallest = new TreeMap<>();
@@ -63,11 +58,36 @@ public record Decisions(
                             .toList(),
                     largest,
                     smallest,
-                    (int) board.open().stream()
-                            .filter(board.questions()::isRequired)
-                            .count(),
+                    countOpen(board),
                     board.isContradicted());
         });
+    }
+
+    /** Returns only the rulings of a board that are not among some known ones. A shorter run or a tighter bound is not new. */
+    public static Decisions newOn(Board board, Map<Integer, Ruling> known) {
+        return board.withoutChange(() -> {
+            Map<Integer, Ruling> rulings = rulingsOn(board);
+            known.forEach((index, ruling) -> {
+                if (ruling.getClass().isInstance(rulings.get(index))) {
+                    rulings.remove(index);
+                }
+            });
+            return new Decisions(rulings, List.of(), Map.of(), Map.of(), countOpen(board), board.isContradicted());
+        });
+    }
+
+    private static Map<Integer, Ruling> rulingsOn(Board board) {
+        List<Question> all = board.questions().all();
+        Map<Integer, Ruling> rulings = new TreeMap<>();
+        for (int index = 0; index < all.size(); index++) {
+            int place = index;
+            board.ruling(all.get(index)).ifPresent(ruling -> rulings.put(place, ruling));
+        }
+        return rulings;
+    }
+
+    private static int countOpen(Board board) {
+        return (int) board.open().stream().filter(board.questions()::isRequired).count();
     }
 
     /** Returns those that decide nothing, and make a board trust no proof. */

@@ -30,7 +30,7 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
                                 stalls,
                                 checkpoints.breaches(),
                                 RefusalRules.check(rounds, record),
-                                EarlyVerdictRules.checkThatTheyStay(rounds, record))
+                                EarlyVerdictRules.checkThatTheyStay(record))
                         .flatMap(List::stream)
                         .toList(),
                 counts);

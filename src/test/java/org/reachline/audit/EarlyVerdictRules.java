@@ -39,15 +39,9 @@ final class EarlyVerdictRules {
         return breaches;
     }
 
-    /**
-     * Returns the verdicts that a job has shown, and then left undecided at its limit. It leaves out the jobs that have
-     * lived through a change of leader, for which that is a known issue.
-     */
-    static List<Breach> checkThatTheyStay(List<Round> rounds, List<Exchange> record) {
+    /** Returns the verdicts that a job has shown, and then left undecided at its limit. */
+    static List<Breach> checkThatTheyStay(List<Exchange> record) {
         Map<String, List<Exchange>> histories = histories(record);
-        List<Round> elections = rounds.stream()
-                .filter(round -> round.log().contains("Leading in term"))
-                .toList();
         var breaches = new ArrayList<Breach>();
         for (Shown verdict : shown(record)) {
             List<Exchange> history = histories.get(verdict.job());
@@ -55,7 +49,6 @@ final class EarlyVerdictRules {
                     .filter(end -> Set.of("complete", "decided").contains(end.jobStatus()))
                     .findFirst()
                     .filter(end -> !isIn(verdict, end.reply()))
-                    .filter(end -> elections.stream().noneMatch(round -> round.overlaps(history.getFirst(), end)))
                     .ifPresent(end ->
                             breaches.add(Breach.of(Promise.SHOWN_VERDICT_STAYS, end, "Its result lacks " + verdict)));
         }

@@ -9,10 +9,6 @@ import java.util.List;
  */
 record Round(List<Fault> faults, long startNanos, long endNanos, String log) {
     boolean overlaps(Exchange exchange) {
-        return overlaps(exchange, exchange);
-    }
-
-    boolean overlaps(Exchange first, Exchange last) {
-        return startNanos <= last.repliedNanos() && first.sentNanos() <= endNanos;
+        return startNanos <= exchange.repliedNanos() && exchange.sentNanos() <= endNanos;
     }
 }

@@ -31,7 +31,7 @@ class VerdictRulesTest {
 
         assertThat(AnswerRules.check(WORKLOAD, record)).isEmpty();
         assertThat(EarlyVerdictRules.check(WORKLOAD, record)).isEmpty();
-        assertThat(EarlyVerdictRules.checkThatTheyStay(List.of(), record)).isEmpty();
+        assertThat(EarlyVerdictRules.checkThatTheyStay(record)).isEmpty();
     }
 
     @ParameterizedTest
@@ -71,7 +71,7 @@ class VerdictRulesTest {
     void anEarlyPassThatEndsUndecidedIsCaught() {
         Exchange end = read(DECIDED.replace("warnings: [],", "undecided: [{name: \"takt\"}],"));
 
-        assertThat(EarlyVerdictRules.checkThatTheyStay(List.of(), List.of(running("holding: [\"takt\"]"), end)))
+        assertThat(EarlyVerdictRules.checkThatTheyStay(List.of(running("holding: [\"takt\"]"), end)))
                 .extracting(Breach::promise)
                 .containsExactly(Promise.SHOWN_VERDICT_STAYS);
     }

@@ -2,6 +2,8 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
+import org.reachline.check.VerdictLog;
+import java.util.List;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -13,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,6 @@ import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Share;
-import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.symbolic.ExactLoop;
 
@@ -84,6 +84,10 @@ final class DecidingDriver implements Job {
     private final Executor executor;
     private final Executor steps;
     private final JobDeciders deciders;
+
+    /** What the job's earlier drivers have shown. Its result must have that, however little time is left. */
+    private final List<Decisions> shownEarlier;
+
     private final Duration patience;
     private final Stopwatch age = Stopwatch.createStarted();
     private final CompletableFuture<Result> result = new CompletableFuture<>();
@@ -113,7 +117,7 @@ final class DecidingDriver implements Job {
             CheckOptions options,
             TaskRunner runner,
             Executor executor,
-            Consumer<VerdictsSoFar> watcher,
+            VerdictLog log,
             Duration patience) {
         this.label = label;
         this.parsed = parsed;
@@ -123,7 +127,8 @@ final class DecidingDriver implements Job {
         this.executor = executor;
         steps = MoreExecutors.newSequentialExecutor(executor);
         board = Suppliers.memoize(() -> new Board(new ModelQuestions(parsed)));
-        deciders = new JobDeciders(parsed, options, runner, board, this::step, watcher);
+        deciders = new JobDeciders(parsed, options, runner, board, this::step, log);
+        shownEarlier = log.shownEarlier();
     }
 
     void start() {
@@ -131,6 +136,9 @@ final class DecidingDriver implements Job {
         if (!mayDecide()) {
             startCount(false);
             return;
+        }
+        if (isResumed()) {
+            step(() -> deciders.recall(shownEarlier));
         }
         deciders.whenFirstHeardOf(() -> after(patience.toMillis(), this::countBesideSlowDeciders));
         long limitMillis =
@@ -158,6 +166,10 @@ final class DecidingDriver implements Job {
             after(limitMillis / TIME_LIMIT_PER_HEAD_START, deciders::need);
             after(limitMillis, () -> outOfTime = true);
         }
+    }
+
+    private boolean isResumed() {
+        return !shownEarlier.isEmpty();
     }
 
     private void joinCount() {
@@ -233,7 +245,7 @@ final class DecidingDriver implements Job {
         var _ = result.thenRun(started::cancel);
         var _ = started.result().thenAccept(ended -> {
             if (!mayDecide()
-                    || (!deciders.haveStarted() && started.partial().isEmpty() && !mayRefuteStoredProofs(ended))) {
+                    || (!deciders.haveStarted() && !isResumed() && started.partial().isEmpty() && !mayRefuteStoredProofs(ended))) {
                 finish(ended);
             } else {
                 step(() -> takeCount(ended));
@@ -294,7 +306,7 @@ final class DecidingDriver implements Job {
     }
 
     private boolean hasFinding() {
-        return ((deciders.areHeardOf() || deciders.haveWalked() || counted != null)
+        return ((deciders.areHeardOf() || deciders.haveWalked() || isResumed() || counted != null)
                         && board.get().hasFinding())
                 || allPartials().anyMatch(PartialCount::hasFinding);
     }
@@ -304,7 +316,7 @@ final class DecidingDriver implements Job {
             return;
         }
         deciders.takeInterim();
-        if (deciders.areHeardOf()) {
+        if (deciders.areHeardOf() || isResumed()) {
             finishCounted(complete);
         } else if (!soughtStoredProofs && mayRefuteStoredProofs(complete)) {
             seekStoredProofs();

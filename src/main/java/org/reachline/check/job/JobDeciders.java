@@ -2,11 +2,15 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
+import org.reachline.decide.Ruling;
+import org.reachline.check.VerdictLog;
+import java.util.Map;
+import java.util.List;
+import java.util.HashMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
@@ -35,7 +39,11 @@ final class JobDeciders {
     private final TaskRunner runner;
     private final Supplier<Board> board;
     private final Executor steps;
-    private final Consumer<VerdictsSoFar> watcher;
+    private final VerdictLog log;
+
+    /** The rulings that the log has, as in {@link Decisions#rulings}. */
+    private final Map<Integer, Ruling> logged = new HashMap<>();
+
     private final CompletableFuture<Void> firstNews = new CompletableFuture<>();
     private final CompletableFuture<Void> withdrawn = new CompletableFuture<>();
 
@@ -65,15 +73,24 @@ final class JobDeciders {
             TaskRunner runner,
             Supplier<Board> board,
             Executor steps,
-            Consumer<VerdictsSoFar> watcher) {
+            VerdictLog log) {
         this.parsed = parsed;
         this.options = options;
         this.runner = runner;
         this.board = board;
         this.steps = steps;
-        this.watcher = watcher;
+        this.log = log;
         spareWalks = new SpareWalks(parsed, runner, board, steps, this::takeSpareWalks, withdrawn);
         var _ = firstNews.thenRun(this::lookForStall);
+    }
+
+    /** Posts what the job's earlier drivers have shown. */
+    void recall(List<Decisions> shownEarlier) {
+        for (Decisions earlier : shownEarlier) {
+            earlier.postTo(board.get());
+            logged.putAll(earlier.rulings());
+        }
+        show();
     }
 
     /** Has them work on idle cores for as long as they find verdicts, unless they have started before. */
@@ -198,7 +215,9 @@ final class JobDeciders {
         VerdictsSoFar known = new QuestionNames(board.get().questions()).summaryOf(board.get());
         if (!known.equals(shown)) {
             shown = known;
-            watcher.accept(known);
+            Decisions news = Decisions.newOn(board.get(), logged);
+            logged.putAll(news.rulings());
+            log.show(known, news);
         }
     }
 

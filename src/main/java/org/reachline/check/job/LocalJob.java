@@ -1,10 +1,10 @@
 package org.reachline.check.job;
 
+import org.reachline.check.VerdictLog;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
@@ -16,7 +16,6 @@ import org.reachline.model.LeftOut;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.concurrent.Interruption;
 
 /** A job that waits its turn, reads its model, and then leaves the rest to a {@link DecidingDriver}. */
@@ -30,7 +29,7 @@ public final class LocalJob implements Job {
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     private final CompletableFuture<Void> read = new CompletableFuture<>();
-    private volatile Consumer<VerdictsSoFar> watcher = _ -> {};
+    private volatile VerdictLog log = VerdictLog.NONE;
     private volatile boolean hadTurn;
     private volatile boolean ranOutOfHeap;
 
@@ -43,8 +42,8 @@ public final class LocalJob implements Job {
     }
 
     /** Says, before it begins, who is to hear of each verdict that comes before the result. */
-    public void showVerdictsTo(Consumer<VerdictsSoFar> listener) {
-        watcher = listener;
+    public void showVerdictsTo(VerdictLog listener) {
+        log = listener;
     }
 
     /** Has the executor read the model and start on its tasks. */
@@ -77,7 +76,7 @@ public final class LocalJob implements Job {
     private void startDriver(TaskRunner runner, Executor executor) {
         ParsedModel parsed = model.get();
         DecidingDriver started =
-                new DecidingDriver(label, parsed, options, runner, executor, watcher, DecidingDriver.PATIENCE);
+                new DecidingDriver(label, parsed, options, runner, executor, log, DecidingDriver.PATIENCE);
         started.start();
         var _ = result.thenRun(started::cancel);
         var _ = started.result().thenAccept(last -> {

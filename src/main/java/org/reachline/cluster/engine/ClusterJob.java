@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.check.VerdictLog;
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Map;
@@ -24,7 +25,6 @@ import org.reachline.model.language.OldModel;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.failure.NoVerdictException;
@@ -66,7 +66,7 @@ final class ClusterJob {
     }
 
     Engine.Driver start(Duration age) {
-        var _ = check(() -> read(sources.get()), age, spent, spec.options(), runner::show)
+        var _ = check(() -> read(sources.get()), age, spent, spec.options(), runner.verdictLog())
                 .thenApply(own -> own.withConstants(constants))
                 .thenCompose(this::compare)
                 .thenApply(runner::endingOf)
@@ -119,12 +119,12 @@ final class ClusterJob {
         Supplier<Sources> old = Suppliers.memoize(() -> OldModel.of(sources.get()));
         return runner.oldModels()
                 .plan(old, spec.options().withoutFailFast())
-                .thenCompose(plan -> check(() -> read(old.get()), Duration.ZERO, spent, plan.options(), _ -> {})
+                .thenCompose(plan -> check(() -> read(old.get()), Duration.ZERO, spent, plan.options(), VerdictLog.NONE)
                         .thenCompose(plan.finish()));
     }
 
     private CompletableFuture<Result> checkFurther(Supplier<ParsedModel> model, CheckOptions options) {
-        return check(model, Duration.ZERO, Duration.ZERO, options, _ -> {});
+        return check(model, Duration.ZERO, Duration.ZERO, options, VerdictLog.NONE);
     }
 
     private static ParsedModel read(Sources model) {
@@ -138,9 +138,9 @@ final class ClusterJob {
             Duration age,
             Duration used,
             CheckOptions options,
-            Consumer<VerdictsSoFar> watcher) {
+            VerdictLog log) {
         LocalJob job = new LocalJob(spec.model(), spec.id(), age, used, model, options);
-        job.showVerdictsTo(watcher);
+        job.showVerdictsTo(log);
         job.begin(runner, steps);
         var _ = cancelled.thenRun(job::cancel);
         return job.result()

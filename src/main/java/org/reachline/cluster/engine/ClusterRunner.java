@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.check.VerdictLog;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -41,7 +42,6 @@ import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.diagnostic.Excerpts;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
-import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.concurrent.CpuMeter;
@@ -240,9 +240,8 @@ public final class ClusterRunner implements TaskRunner {
         return CompletableFuture.runAsync(() -> planner.deciders().distrustProofs(model), lookups);
     }
 
-    /** Has the job's progress show these. */
-    void show(VerdictsSoFar verdicts) {
-        requests.show(verdicts);
+    VerdictLog verdictLog() {
+        return requests.verdictLog();
     }
 
     @Override

@@ -1,5 +1,11 @@
 package org.reachline.cluster.jobs;
 
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.DriverId;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.io.IOException;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
@@ -18,24 +24,27 @@ import org.reachline.cluster.protocol.Protocols;
 import org.reachline.platform.store.Cbor;
 
 /**
- * What a later leader should know of the unfinished jobs: when each began, whose checkpoints it waits for, and the answers
- * that it could not find in the store. One thread uses it.
+ * What a later leader should know of the unfinished jobs: when each began, whose checkpoints it waits for, the answers
+ * that it could not find in the store, and the rulings behind the verdicts that it has shown. One thread uses it.
  *
- * <p>Writes apply in order, and nobody waits for one. A note that is lost costs only time.
+ * <p>Writes apply in order. Only a verdict waits for one, and any other note that is lost costs only time.
  */
 public final class JobNotes {
     private static final String PREFIX = "notes/";
     private static final String BEGUN = "begun";
     private static final String LAST_RESORT = "last-resort";
 
+    /** The driver's number and the part's follow it. */
+    private static final String RULINGS = "rulings-";
+
     /** An answer up to this size takes no more room than a few checkpoints' entries, and like them may use the disks' reserve. */
     private static final int SMALL_ANSWER_BYTES = 8 << 10;
 
     /**
-     * One note, which is filed under {@link #BEGUN}, {@link #LAST_RESORT} or the name of a run.
+     * One note, which is filed under {@link #BEGUN}, {@link #LAST_RESORT}, {@link #RULINGS} or the name of a run.
      *
      * @param release an answer is used only under these {@link Protocols}. Releases up to 0.6.0 stored their build here.
-     * @param answer an {@link LeaderOrder.Reply}, or null while the job waits for the run
+     * @param answer packed rulings, a {@link LeaderOrder.Reply}, or null while the job waits for the run
      */
     record Note(long begunAtAgeMillis, String release, byte @Nullable [] answer) {}
 
@@ -118,14 +127,53 @@ public final class JobNotes {
         if (!claims(reply.job(), reply.run())) {
             return true;
         }
-        boolean fits = reply.cargoBytes() <= SMALL_ANSWER_BYTES
-                || lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES + reply.cargoBytes();
+        boolean fits = hasRoomFor(reply.cargoBytes());
         if (fits) {
             beingAnswered.add(reply.run());
             var _ = put(reply.job(), reply.run(), new Note(0, Protocols.VERSION, Cbor.write(reply)))
                     .thenRun(() -> beingAnswered.remove(reply.run()));
         }
         return fits;
+    }
+
+    private boolean hasRoomFor(int bytes) {
+        return bytes <= SMALL_ANSWER_BYTES || lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES + bytes;
+    }
+
+    /** Keeps the parts of a report that are new. Completes once those are durable, and fails if the members' disks have no room. */
+    public CompletableFuture<Void> keepRulings(Report.VerdictsKnown report) {
+        String job = report.driver().job();
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        int number = report.firstPart();
+        for (Packed part : report.rulings()) {
+            String name = RULINGS + report.driver().number() + "-" + number++;
+            if (!notes.contains(job, name)) {
+                writes.add(
+                        hasRoomFor(part.size())
+                                ? put(job, name, new Note(0, Protocols.VERSION, part.bytes()))
+                                : CompletableFuture.failedFuture(new IOException("no room for a job's rulings")));
+            }
+        }
+        return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Returns the durable rulings of a job's drivers. */
+    public List<Packed> shownRulings(String job) {
+        return namesOfRulings(job)
+                .flatMap(name -> readAnswer(job, name).stream())
+                .map(Packed::new)
+                .toList();
+    }
+
+    /** Tells whether a later driver of the same job has reported rulings, which this one therefore lacks. */
+    public boolean hasRulingsAfter(DriverId driver) {
+        return namesOfRulings(driver.job())
+                .map(name -> name.substring(RULINGS.length(), name.lastIndexOf('-')))
+                .anyMatch(number -> Long.parseLong(number) > driver.number());
+    }
+
+    private Stream<String> namesOfRulings(String job) {
+        return notes.row(job).keySet().stream().filter(name -> name.startsWith(RULINGS));
     }
 
     /** Tells whether the next leader may still find a claim to a run, where this one has put an answer. */
@@ -135,12 +183,15 @@ public final class JobNotes {
 
     /** Returns the durable answer that a job was given. */
     public Optional<LeaderOrder.Reply> answer(String job, String run) {
-        return Optional.ofNullable(notes.get(job, run))
+        return readAnswer(job, run).map(bytes -> Cbor.read(bytes, LeaderOrder.Reply.class));
+    }
+
+    private Optional<byte[]> readAnswer(String job, String name) {
+        return Optional.ofNullable(notes.get(job, name))
                 .filter(Brief::answered)
-                .flatMap(_ -> read(keyOf(job, run)))
+                .flatMap(_ -> read(keyOf(job, name)))
                 .filter(note -> note.release().equals(Protocols.VERSION))
-                .map(Note::answer)
-                .map(bytes -> Cbor.read(bytes, LeaderOrder.Reply.class));
+                .map(Note::answer);
     }
 
     public void forget(String job) {

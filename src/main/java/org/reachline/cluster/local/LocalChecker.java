@@ -165,7 +165,7 @@ public final class LocalChecker implements AutoCloseable {
                 check.id(),
                 check.options(),
                 requests -> {
-                    job.showVerdictsTo(requests::show);
+                    job.showVerdictsTo(requests.verdictLog());
                     ClusterRunner runner = new ClusterRunner(check.id(), requests, planner, Runnable::run);
                     check.costing().set(runner::withCost);
                     job.begin(runner, runner.metering(drivers.forNextJob(job::fail)));

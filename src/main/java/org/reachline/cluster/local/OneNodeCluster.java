@@ -92,7 +92,7 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
         LedgerEntry entry = new LedgerEntry(new JobRecord(id, id, "", "", options, "", admitted++, 0, 0, false));
         jobs.put(id, new Driven(entry, watcher));
         DriverId driver = scheduler.admitDriven(entry, NODE);
-        work.drive(driver, requests -> {
+        work.drive(driver, List.of(), requests -> {
             job.accept(requests);
             // Its result goes straight to its caller.
             return new Engine.Driver(new CompletableFuture<>(), () -> {});

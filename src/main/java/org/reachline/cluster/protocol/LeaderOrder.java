@@ -23,11 +23,15 @@ public sealed interface LeaderOrder extends SessionMessage {
         }
     }
 
-    /** Split this job into tasks, ask for their answers, and report its result. Its age counts from its submission, and earlier drivers have spent a part of its time limit. */
-    record Drive(DriverId driver, JobSpec job, long ageMillis, long spentMillis) implements LeaderOrder {
+    /**
+     * Split this job into tasks, ask for their answers, and report its result. Its age counts from its submission, and earlier drivers have spent a part of its time limit.
+     *
+     * @param shown the rulings that those have {@link Report.VerdictsKnown reported}
+     */
+    record Drive(DriverId driver, JobSpec job, long ageMillis, long spentMillis, List<Packed> shown) implements LeaderOrder {
         @Override
         public int cargoBytes() {
-            return job.size();
+            return job.size() + Packed.sizeOf(shown);
         }
     }
 

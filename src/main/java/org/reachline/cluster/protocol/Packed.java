@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -64,6 +65,10 @@ public record Packed(byte[] bytes, @JsonIgnore @Nullable Object held) {
 
     public <T> T unpack(Class<T> type) {
         return held != null ? type.cast(held) : Cbor.read(unpack(), type);
+    }
+
+    public static int sizeOf(List<Packed> all) {
+        return all.stream().mapToInt(Packed::size).sum();
     }
 
     public int size() {

@@ -58,8 +58,17 @@ public sealed interface Report extends SessionMessage {
     /** A job no longer needs this answer. */
     record Withdraw(DriverId driver, String run) implements OfJob {}
 
-    /** A job that is under way knows more of its verdicts. */
-    record VerdictsKnown(DriverId driver, VerdictsSoFar verdicts) implements OfJob {}
+    /**
+     * A job that is under way knows more of its verdicts.
+     *
+     * @param rulings what they rest on, in parts, of which this driver has reported {@code firstPart} before
+     */
+    record VerdictsKnown(DriverId driver, VerdictsSoFar verdicts, int firstPart, List<Packed> rulings) implements OfJob {
+        @Override
+        public int cargoBytes() {
+            return Packed.sizeOf(rulings);
+        }
+    }
 
     /** A job has its result. */
     record JobEnded(DriverId driver, JobEnding ending) implements OfJob {

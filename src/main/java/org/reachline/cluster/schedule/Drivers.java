@@ -158,10 +158,10 @@ final class Drivers {
         }
     }
 
-    /** Leaves a job with the worker that an earlier leader gave it to, unless it has ended or has another driver. */
+    /** Leaves a job with the worker that an earlier leader gave it to, unless it has ended, has another driver, or has shown verdicts of a later one. */
     void adopt(WorkerHost host, DriverId id) {
         find(id.job())
-                .filter(job -> job.driver == null)
+                .filter(job -> job.driver == null && !notes.hasRulingsAfter(id))
                 .ifPresentOrElse(job -> assign(job, host, id.number()), () -> host.send(new LeaderOrder.DropJob(id)));
     }
 
@@ -254,7 +254,7 @@ final class Drivers {
         JobRecord record = job.entry.job();
         undeliveredBytes += spec.size();
         job.fileBytes = spec.size() + spec.sources().plainBytes();
-        host.send(new LeaderOrder.Drive(job.driverId(), spec, ledger.ageMillis(record), spentMillis(job)));
+        host.send(new LeaderOrder.Drive(job.driverId(), spec, ledger.ageMillis(record), spentMillis(job), notes.shownRulings(job.id())));
         job.tellCost();
     }
 

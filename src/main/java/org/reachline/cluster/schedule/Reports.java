@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -139,10 +140,20 @@ final class Reports {
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
             case Report.RecallCost recall -> job.recall(recall.cost());
-            case Report.VerdictsKnown known -> job.noteVerdicts(known.verdicts());
+            case Report.VerdictsKnown known -> showOnceDurable(job, known);
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause(), failed.soFar());
             case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
         }
+    }
+
+    /** A driver that has been replaced meanwhile shows nothing, since its successor may have started without those rulings. */
+    private void showOnceDurable(ScheduledJob job, Report.VerdictsKnown known) {
+        CompletableFuture<Void> kept = lead.notes().keepRulings(known);
+        job.lastShowing = job.lastShowing.runAfterBoth(kept, () -> lead.environment().execute(() -> {
+            if (job.driverId().equals(known.driver())) {
+                job.noteVerdicts(known.verdicts());
+            }
+        }));
     }
 
     private void handleAttempt(WorkerHost host, Report.OfAttempt report) {

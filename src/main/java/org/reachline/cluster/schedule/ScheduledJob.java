@@ -2,6 +2,7 @@ package org.reachline.cluster.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -76,7 +77,10 @@ final class ScheduledJob {
     /** Whether a task has ended since that was last looked at. */
     boolean hasNews;
 
-    /** What its drivers have last said of them. */
+    /** Completes once all rulings that its drivers have reported are durable. If some could not be kept, it shows no further verdicts. */
+    CompletableFuture<Void> lastShowing = CompletableFuture.completedFuture(null);
+
+    /** What its drivers have last said of its verdicts. */
     private @Nullable VerdictsSoFar verdicts;
 
     /** It counts from the job's first driver. */

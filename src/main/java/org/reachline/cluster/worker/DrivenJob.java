@@ -1,5 +1,7 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.check.VerdictLog;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +24,6 @@ import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.shard.Sighting;
-import org.reachline.model.task.VerdictsSoFar;
 
 /** A job that this worker drives, and all that the leader must be told of it. It lives on the environment's thread. */
 final class DrivenJob implements Engine.TaskRequests {
@@ -32,6 +33,7 @@ final class DrivenJob implements Engine.TaskRequests {
     private final ClusterEnvironment environment;
     private final Consumer<Report> reports;
     private final LongSupplier leaderlessMillis;
+    private final ReportedVerdicts verdicts;
     private final Map<String, Request> open = new LinkedHashMap<>();
     private final Set<String> confirmed = new LinkedHashSet<>();
 
@@ -40,14 +42,14 @@ final class DrivenJob implements Engine.TaskRequests {
 
     private Optional<Engine.Driver> driver = Optional.empty();
     private Optional<Report> ended = Optional.empty();
-    private Optional<Report> verdicts = Optional.empty();
     private volatile JobCost cost;
 
-    DrivenJob(DriverId id, ClusterEnvironment environment, Consumer<Report> reports, LongSupplier leaderlessMillis) {
+    DrivenJob(DriverId id, List<Packed> shown, ClusterEnvironment environment, Consumer<Report> reports, LongSupplier leaderlessMillis) {
         this.leaderlessMillis = leaderlessMillis;
         this.id = id;
         this.environment = environment;
         this.reports = reports;
+        verdicts = new ReportedVerdicts(id, shown, environment.isLocal(), this::whileDriven, reports);
         cost = JobCost.startedAt(environment.wallMillis());
     }
 
@@ -121,7 +123,7 @@ final class DrivenJob implements Engine.TaskRequests {
             }
         });
         confirmed.forEach(run -> reports.accept(new Report.Confirm(id, run)));
-        verdicts.ifPresent(reports);
+        verdicts.repeat();
         ended.ifPresent(reports);
     }
 
@@ -149,11 +151,8 @@ final class DrivenJob implements Engine.TaskRequests {
     }
 
     @Override
-    public void show(VerdictsSoFar known) {
-        whileDriven(() -> {
-            verdicts = Optional.of(new Report.VerdictsKnown(id, known));
-            verdicts.ifPresent(reports);
-        });
+    public VerdictLog verdictLog() {
+        return verdicts;
     }
 
     @Override

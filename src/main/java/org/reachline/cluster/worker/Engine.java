@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.check.VerdictLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,6 @@ import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.Progress;
-import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.transport.Peer;
 
 /** Does a worker's real work, on threads of its own. No method blocks. */
@@ -117,8 +117,10 @@ public interface Engine extends TaskEngine {
             return JobCost.startedAt(0);
         }
 
-        /** Has the job's progress show these from now on. */
-        default void show(VerdictsSoFar verdicts) {}
+        /** Returns the log whose verdicts the job's progress shows. */
+        default VerdictLog verdictLog() {
+            return VerdictLog.NONE;
+        }
 
         void confirm(String run);
 

@@ -42,8 +42,8 @@ public final class HeldWork {
         this.reports = reports;
     }
 
-    public void drive(DriverId id, Function<Engine.TaskRequests, Engine.Driver> driver) {
-        DrivenJob job = new DrivenJob(id, environment, reports, leaderlessMillis);
+    public void drive(DriverId id, List<Packed> shown, Function<Engine.TaskRequests, Engine.Driver> driver) {
+        DrivenJob job = new DrivenJob(id, shown, environment, reports, leaderlessMillis);
         Optional.ofNullable(jobs.put(id.job(), job)).ifPresent(DrivenJob::drop);
         job.start(() -> driver.apply(job));
     }

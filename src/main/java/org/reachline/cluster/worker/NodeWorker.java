@@ -150,9 +150,10 @@ public final class NodeWorker {
                 uplink.learnMembers(directory.catalog());
                 engine.useNodes(directory.unpackStore(), directory.spared());
             }
-            case LeaderOrder.Drive(DriverId driver, JobSpec spec, long ageMillis, long spentMillis) ->
+            case LeaderOrder.Drive(DriverId driver, JobSpec spec, long ageMillis, long spentMillis, var shown) ->
                 work.drive(
                         driver,
+                        shown,
                         requests -> engine.drive(
                                 spec, Duration.ofMillis(ageMillis), Duration.ofMillis(spentMillis), requests));
             case LeaderOrder.OnWork onWork -> work.obey(onWork);

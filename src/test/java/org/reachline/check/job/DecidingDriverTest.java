@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.reachline.check.VerdictLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -80,17 +81,17 @@ class DecidingDriverTest {
             .mapToObj(index -> "transition idle%d : spare -> spare".formatted(index))
             .collect(Collectors.joining("\n")));
 
-    private static final String SOUND = LINE.replace("LIMIT", "100");
-    private static final String LATE = LINE.replace("LIMIT", "55");
-    private static final CheckOptions VERDICTS_ONLY = CheckOptions.DEFAULT.withVerdictsOnly(true);
+    static final String SOUND = LINE.replace("LIMIT", "100");
+    static final String LATE = LINE.replace("LIMIT", "55");
+    static final CheckOptions VERDICTS_ONLY = CheckOptions.DEFAULT.withVerdictsOnly(true);
     private static final CheckOptions TOO_FEW_STATES =
             new CheckOptions(true, CheckOptions.Method.EXPLORE, 0, 1, false, 5_000);
     private static final Question BACK = new Question.PropertyHolds(0);
-    private static final Decider ALL_BUT_PROPERTIES = new ListingDecider();
-    private static final Decider BOUND = (board, _) -> board.pass(BACK, new Ruling.Passed("by hand", 60L, null));
-    private static final Decider LATE_RUN = (board, _) -> board.fail(
+    static final Decider ALL_BUT_PROPERTIES = new ListingDecider();
+    static final Decider BOUND = (board, _) -> board.pass(BACK, new Ruling.Passed("by hand", 60L, null));
+    static final Decider LATE_RUN = (board, _) -> board.fail(
             BACK, new Ruling.Failed("by hand", List.of(new Move.Fire(30, List.of(0)), new Move.Fire(60, List.of(1)))));
-    private static final Decider ENDLESS = (_, _) -> {
+    static final Decider ENDLESS = (_, _) -> {
         while (true) {
             Interruption.poll();
             LockSupport.parkNanos(1_000_000);
@@ -622,8 +623,15 @@ class DecidingDriverTest {
 
     private static DecidingDriver start(
             String text, CheckOptions asked, Duration patience, Store kept, TaskRunner counts, Decider... inOrder) {
+        DecidingDriver driver = new DecidingDriver(
+                JobLabel.of("model", "job", Duration.ZERO), parse(text), asked, runner(kept, counts, inOrder), Runnable::run, VerdictLog.NONE, patience);
+        driver.start();
+        return driver;
+    }
+
+    static TaskRunner runner(Store kept, TaskRunner counts, Decider... inOrder) {
         Deciders deciders = new Deciders(List.of(inOrder), kept, new MemoryPool(1));
-        TaskRunner runner = new TaskRunner() {
+        return new TaskRunner() {
             @Override
             public TaskRun start(byte[] task, CheckOptions options) {
                 return counts.start(task, options);
@@ -653,16 +661,6 @@ class DecidingDriverTest {
                 return CompletableFuture.completedFuture(deciders.earlierCutOff(model));
             }
         };
-        DecidingDriver driver = new DecidingDriver(
-                JobLabel.of("model", "job", Duration.ZERO),
-                parse(text),
-                asked,
-                runner,
-                Runnable::run,
-                _ -> {},
-                patience);
-        driver.start();
-        return driver;
     }
 
     private Result check(String text, CheckOptions options, Decider... deciders) {
@@ -675,7 +673,7 @@ class DecidingDriverTest {
         return new LocalChecker(data, store, 2, 256L << 20, List.of(deciders));
     }
 
-    private static ParsedModel parse(String text) {
+    static ParsedModel parse(String text) {
         return ModelReader.parse(Models.sources(text));
     }
 }

@@ -2,6 +2,7 @@ package org.reachline.check.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.reachline.check.VerdictLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -36,7 +37,7 @@ class JobDecidersTest {
     private final Queue<Runnable> steps = new ConcurrentLinkedQueue<>();
 
     private final JobDeciders deciders =
-            new JobDeciders(PUSHER, CheckOptions.DEFAULT, new Runner(), () -> board, steps::add, _ -> {});
+            new JobDeciders(PUSHER, CheckOptions.DEFAULT, new Runner(), () -> board, steps::add, VerdictLog.NONE);
 
     @Test
     void aTrialThatLeavesQuestionsOpenIsFollowedByAWholeRunOnlyOnceThatIsWanted() {
@@ -102,7 +103,7 @@ class JobDecidersTest {
         List<VerdictsSoFar> shown = new ArrayList<>();
         CheckOptions options = new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, failFast, 5_000);
 
-        new JobDeciders(model, options, new Runner(), () -> own, steps::add, shown::add).post(Decisions.of(found));
+        new JobDeciders(model, options, new Runner(), () -> own, steps::add, (known, _) -> shown.add(known)).post(Decisions.of(found));
 
         assertThat(shown.getFirst().findings()).singleElement().asString().contains("near");
         assertThat(shown.getLast().findings()).hasSize(posted);

@@ -2,6 +2,8 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.reachline.decide.Decisions;
+import java.util.Map;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -158,7 +160,7 @@ class DecidingTasksTest {
                     .isTrue();
             Engine.TaskRequests driver = lastDriver(cluster).orElseThrow();
             if (faulty && found) {
-                cluster.time.after(5_000, () -> driver.show(new VerdictsSoFar(0, 1, 9, List.of(), List.of("takt"))));
+                cluster.time.after(5_000, () -> driver.verdictLog().show(new VerdictsSoFar(0, 1, 9, List.of(), List.of("takt")), new Decisions(Map.of(), List.of(), Map.of(), Map.of(), 9, false)));
             }
         }
         cluster.finish(HOUR_MILLIS);

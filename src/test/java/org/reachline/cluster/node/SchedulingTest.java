@@ -604,10 +604,10 @@ class SchedulingTest {
         assertThat(attemptsAt(cluster, 0)).hasSize(1);
     }
 
-    /** With a time limit, such a job can leave undecided what it has shown as a pass. */
+    /** That costs only time: {@link ShownVerdictsTest} has the verdicts that clients have seen. */
     @Test
     @KnownIssue(
-            because = "only the driver and the leader hold a running job's answers",
+            because = "without reuse, only the driver and the leader hold a short task's answer",
             failsWith = "the answered task")
     void theLossOfADriverTogetherWithTheLeaderLosesNoAnswer() {
         Simulation cluster = Simulation.settled(4);

@@ -34,6 +34,7 @@ final class SimulatedClient {
     private Optional<String> refusal = Optional.empty();
     long endedMillis;
     long mostCpuMillisShown;
+    int mostPassesShown;
     boolean cancelling;
 
     SimulatedClient(Simulation simulation, String key, String owner, CheckOptions options, List<SimulatedTask> tasks) {
@@ -103,6 +104,8 @@ final class SimulatedClient {
         Result seen = packed.unpack(Result.class);
         if (seen instanceof Result.Pending pending) {
             mostCpuMillisShown = Math.max(mostCpuMillisShown, pending.progress().cpuMillis());
+            Optional.ofNullable(pending.progress().verdicts())
+                    .ifPresent(known -> mostPassesShown = Math.max(mostPassesShown, known.passed()));
         }
         if (result.isPresent() && !result.get().equals(seen) && (askedAfterEnd || !(seen instanceof Result.Pending))) {
             breaches.add(job.model() + " was " + result.get() + " and then " + seen);

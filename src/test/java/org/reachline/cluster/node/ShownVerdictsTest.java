@@ -1,0 +1,142 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.VerdictLog;
+import org.reachline.decide.Decisions;
+import org.reachline.decide.Ruling;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.VerdictsSoFar;
+
+/** A job's next driver is given the rulings behind every verdict that a client has seen. All times are simulated. */
+class ShownVerdictsTest {
+    private final Simulation cluster = Simulation.settled(5);
+    private final SimulatedClient client =
+            cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 600)));
+    private final SimulatedNode first = awaitDriver();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLossOfADriverTogetherWithTheLeaderLosesNoShownVerdict(boolean powerCut) {
+        showPass(first, 0, 1);
+        showPass(first, 1, 1);
+        cluster.time.pass(1_000);
+        assertThat(client.mostPassesShown).isEqualTo(2);
+
+        List<SimulatedNode> lost = powerCut ? cluster.nodes : List.of(first, leader());
+        lost.forEach(SimulatedNode::crash);
+        first.lastDriver = null;
+        lost.forEach(SimulatedNode::restart);
+
+        assertThat(inheritedBy(awaitDriver())).containsExactlyInAnyOrder(0, 1);
+    }
+
+    @Test
+    void aVerdictIsShownOnlyOnceItsRulingIsDurable() {
+        cluster.catalog.stall(3_000);
+        showPass(first, 0, 1);
+        cluster.time.pass(100);
+        leader().crash();
+        first.crash();
+        first.lastDriver = null;
+
+        assertThat(inheritedBy(awaitDriver())).hasSizeGreaterThanOrEqualTo(client.mostPassesShown);
+    }
+
+    @Test
+    void whatADriverFindsWithoutALeaderIsKeptByTheNextLeaderOnce() {
+        showPass(first, 0, 1);
+        cluster.time.pass(1_000);
+        leader().crash();
+        showPass(first, 1, 1);
+        cluster.time.pass(20_000);
+        assertThat(client.mostPassesShown).isEqualTo(2);
+
+        first.kill();
+        first.lastDriver = null;
+
+        assertThat(inheritedBy(awaitDriver())).containsExactlyInAnyOrder(0, 1);
+    }
+
+    @Test
+    void aNewLeaderDoesNotGoBackToADriverThatLacksTheVerdictsOfItsSuccessor() {
+        first.pause(30_000);
+        first.lastDriver = null;
+        SimulatedNode second = awaitDriver();
+        showPass(second, 0, 1);
+        cluster.time.pass(1_000);
+        cluster.members.forEach(member -> cluster.node(member).crash());
+        second.crash();
+        second.lastDriver = null;
+        cluster.time.pass(30_000);
+        cluster.members.forEach(member -> cluster.node(member).restart());
+
+        assertThat(inheritedBy(awaitDriver())).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void verdictsWaitForTheResultOnceTheCatalogHasNoRoomForTheirRulings(boolean diskIsFull) {
+        cluster.catalog.freeBytes = diskIsFull ? 0 : Long.MAX_VALUE;
+        showPass(first, 0, 1);
+        showPass(first, 1, diskIsFull ? 100_000 : 3_000_000);
+        showPass(first, 2, 1);
+        cluster.time.pass(5_000);
+
+        assertThat(client.mostPassesShown).isEqualTo(1);
+    }
+
+    @Test
+    void theRulingsLeaveTheCatalogWithTheirJob() {
+        showPass(first, 0, 1);
+        cluster.time.pass(1_000);
+        assertThat(cluster.catalog.durable.keySet()).anyMatch(key -> key.contains("rulings"));
+
+        cluster.finish(3_600_000);
+
+        assertThat(cluster.catalog.durable.keySet()).noneMatch(key -> key.contains("rulings"));
+    }
+
+    /** Shows the passes up to a question's, whose ruling takes about so many bytes when packed. */
+    private static void showPass(SimulatedNode driver, int question, int bytes) {
+        byte[] noise = new byte[bytes];
+        new SplittableRandom(1).nextBytes(noise);
+        Ruling pass = new Ruling.Passed(HexFormat.of().formatHex(noise));
+        logOf(driver)
+                .show(
+                        new VerdictsSoFar(question + 1, 0, 9, List.of(), List.of()),
+                        new Decisions(Map.of(question, pass), List.of(), Map.of(), Map.of(), 9, false));
+    }
+
+    private static List<Integer> inheritedBy(SimulatedNode driver) {
+        return logOf(driver).shownEarlier().stream()
+                .flatMap(news -> news.rulings().keySet().stream())
+                .toList();
+    }
+
+    private static VerdictLog logOf(SimulatedNode driver) {
+        return driver.lastDriver.verdictLog();
+    }
+
+    private SimulatedNode awaitDriver() {
+        assertThat(cluster.time.runUntil(() -> !drivers().isEmpty(), 60_000))
+                .as("the job gets a driver")
+                .isTrue();
+        return drivers().getFirst();
+    }
+
+    private List<SimulatedNode> drivers() {
+        return cluster.nodes.stream().filter(node -> node.lastDriver != null).toList();
+    }
+
+    private SimulatedNode leader() {
+        return cluster.node(cluster.catalog.leader());
+    }
+}

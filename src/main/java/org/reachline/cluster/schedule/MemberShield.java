@@ -12,6 +12,9 @@ import java.util.Set;
  * Keeps each job off the catalog's majority, from eight nodes on. The members that a job works on, and those that are down, are together a
  * minority. So a job that crashes all its nodes leaves the catalog running, while many jobs still use every member.
  *
+ * <p>Several jobs can crash a member each. So once two members have crashed, all jobs share one minority for a while. Work under which
+ * nodes were lost always does.
+ *
  * <p>The shield falls if only members are left. Nodes that have crashed lately still count, or a job that has crashed them all would get
  * the members next. See {@code journal/shielded-members.md}. For one thread.
  */
@@ -21,7 +24,18 @@ final class MemberShield {
     /** The crashed nodes count until none has crashed for this long. Silent crashes may have any cause, and must hold up no job for longer. */
     private static final long RETURN_MILLIS = 120_000;
 
+    /** The crashed members count until none has crashed for this long. */
+    private static final long WARY_MILLIS = 300_000;
+
+    private static final int MEMBERS_TO_BE_WARY = 2;
+
     private final String leader;
+
+    /** The names of the members that have crashed lately, also before this lead. */
+    private final Set<String> crashedMembers = new HashSet<>();
+
+    /** The names of those that were told to stop, so that their return tells of no crash. */
+    private final Set<String> stoppedMembers = new HashSet<>();
 
     /** The cores of the nodes that have crashed in a large cluster, by name. */
     private final Map<String, Integer> crashed = new HashMap<>();
@@ -40,7 +54,11 @@ final class MemberShield {
     /** Those of them that are known to be alive. */
     private List<WorkerHost> alive = List.of();
 
+    /** As many of those as the catalog can spare, chosen by name. The leader is not among them, since what it knows of crashes would be lost. */
+    private List<WorkerHost> expendable = List.of();
+
     private int majority;
+    private long memberCrashedAtMillis;
     private long crashedAtMillis;
 
     /** Whether a member has broken down. The crashed nodes then count until some node joins. */
@@ -70,13 +88,18 @@ final class MemberShield {
         alive = shielded.stream()
                 .filter(host -> host.heardMillis > Math.max(heardSinceMillis, host.attemptBrokeMillis))
                 .toList();
+        expendable = alive.stream()
+                .filter(host -> !leads(host))
+                .sorted(Comparator.comparing(host -> host.peer().name()))
+                .limit(Math.max(0, alive.size() - majority))
+                .toList();
     }
 
     /**
      * Returns those of some nodes that a job may have: all that are no members, the members that it works on, and as many further ones as the
      * catalog can spare. The caller must not change the list afterwards.
      *
-     * @param suspect whether nodes were lost under this work. It then gets no leader, with which that knowledge would be lost.
+     * @param suspect whether nodes were lost under this work. Its further members are then the expendable ones.
      */
     List<WorkerHost> openTo(ScheduledJob job, boolean suspect, List<WorkerHost> offered) {
         remember(offered);
@@ -88,10 +111,12 @@ final class MemberShield {
         alive.forEach(member -> (member.worksFor(job) ? own : further).add(member));
         int spare = alive.size() - majority - own.size();
         Set<WorkerHost> barred = new HashSet<>(shielded);
-        if (spare >= 0) {
+        if (crashedMembers.size() >= MEMBERS_TO_BE_WARY) {
+            expendable.forEach(barred::remove);
+        } else if (spare >= 0) {
             own.forEach(barred::remove);
             further.stream()
-                    .filter(member -> !(suspect && leads(member)) && askedMembers.contains(member))
+                    .filter(member -> (!suspect || expendable.contains(member)) && askedMembers.contains(member))
                     .sorted(Comparator.comparing(member -> member.freeCores() == 0))
                     .limit(spare)
                     .forEach(barred::remove);
@@ -127,11 +152,29 @@ final class MemberShield {
     /** Notes the loss of one of so many nodes. */
     void noteLost(WorkerHost host, int nodes, long nowMillis) {
         forgetOldCrashes(nowMillis);
+        if (host.catalogMember && host.leaving()) {
+            stoppedMembers.add(host.peer().name());
+        } else if (host.catalogMember) {
+            noteCrashOf(host, nowMillis);
+        }
         if (isLarge(nodes) && !host.leaving()) {
             crashed.put(host.peer().name(), host.cores());
             crashedAtMillis = nowMillis;
             memberBrokeDown |= host.catalogMember && host.causeOfLoss() == NodeLoss.Cause.FAILED;
         }
+    }
+
+    /** Notes that a member's process is younger than some unfinished jobs of an earlier lead, which may have ended the one before it. */
+    void noteRestarted(WorkerHost member, long nowMillis) {
+        if (!stoppedMembers.remove(member.peer().name())) {
+            forgetOldCrashes(nowMillis);
+            noteCrashOf(member, nowMillis);
+        }
+    }
+
+    private void noteCrashOf(WorkerHost member, long nowMillis) {
+        crashedMembers.add(member.peer().name());
+        memberCrashedAtMillis = nowMillis;
     }
 
     void noteJoined(WorkerHost host) {
@@ -150,6 +193,9 @@ final class MemberShield {
     private void forgetOldCrashes(long nowMillis) {
         if (nowMillis - crashedAtMillis >= RETURN_MILLIS && !memberBrokeDown) {
             crashed.clear();
+        }
+        if (nowMillis - memberCrashedAtMillis >= WARY_MILLIS) {
+            crashedMembers.clear();
         }
     }
 

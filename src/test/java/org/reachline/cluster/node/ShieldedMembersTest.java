@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,49 @@ class ShieldedMembersTest {
         assertThat(mostMembersDown(8, 1, SimulatedNode::kill, false))
                 .as("members lost")
                 .isLessThan(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 2, true", "8, 2, false", "8, 6, true", "8, 6, false", "8, 40, true", "20, 2, true", "20, 6, false"})
+    void revisionsThatAllCrashTheirNodesStallTheCatalogAtMostOnce(int nodes, int revisions, boolean silently) {
+        List<Long> down =
+                membersDownUnderRevisions(nodes, revisions, silently ? SimulatedNode::kill : SimulatedNode::breakDown);
+
+        assertThat(IntStream.range(1, SECONDS).filter(second -> down.get(second - 1) < 2 && down.get(second) >= 2))
+                .hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
+    @KnownIssue(because = "nothing tells them from a sound night before the first crash", failsWith = "members lost")
+    void revisionsThatAllCrashTheirNodesAtOnceTakeAtMostOneMember() {
+        assertThat(Collections.max(membersDownUnderRevisions(8, 6, SimulatedNode::kill)))
+                .as("members lost")
+                .isLessThan(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 6", "false, 8"})
+    void allMembersWorkAgainFiveMinutesAfterTwoHaveCrashedAndAtOnceIfTheyWereStopped(boolean crashed, int busyAtFirst) {
+        Simulation cluster = Simulation.settled(8);
+        for (SimulatedNode member : cluster.nodes.subList(1, 3)) {
+            Consumer<SimulatedNode> ending = crashed ? SimulatedNode::kill : SimulatedNode::stop;
+            ending.accept(member);
+            cluster.time.pass(10_000);
+            member.restart();
+            cluster.time.pass(5_000);
+        }
+        IntStream.range(0, 8)
+                .forEach(id -> cluster.submit(
+                        "owner-" + id,
+                        CheckOptions.DEFAULT,
+                        IntStream.range(10 * id, 10 * id + 10)
+                                .mapToObj(task -> SimulatedTask.composition(task, 60))
+                                .toList()));
+
+        cluster.time.pass(20_000);
+        assertThat(busyNodes(cluster)).hasSize(busyAtFirst);
+        cluster.time.pass(330_000);
+        assertThat(busyNodes(cluster)).hasSize(8);
     }
 
     @Test
@@ -131,8 +176,19 @@ class ShieldedMembersTest {
     private static long mostMembersDown(int nodes, int tasks, Consumer<SimulatedNode> crash, boolean restarted) {
         Simulation cluster = Simulation.settled(nodes);
         cluster.submit("ann", CheckOptions.DEFAULT, tasks(tasks));
+        return Collections.max(membersDownEachSecond(cluster, crash, restarted));
+    }
+
+    private static List<Long> membersDownUnderRevisions(int nodes, int revisions, Consumer<SimulatedNode> crash) {
+        Simulation cluster = Simulation.settled(nodes);
+        IntStream.range(0, revisions)
+                .forEach(id -> cluster.submit("owner-" + id, CheckOptions.DEFAULT, List.of(SimulatedTask.of(id, 1e9))));
+        return membersDownEachSecond(cluster, crash, true);
+    }
+
+    private static List<Long> membersDownEachSecond(Simulation cluster, Consumer<SimulatedNode> crash, boolean restarted) {
         Map<SimulatedNode, Integer> busySeconds = new HashMap<>();
-        long most = 0;
+        List<Long> down = new ArrayList<>();
         for (int second = 0; second < SECONDS; second++) {
             cluster.time.pass(1_000);
             List<SimulatedNode> busy = busyNodes(cluster);
@@ -147,13 +203,11 @@ class ShieldedMembersTest {
                     busySeconds.remove(node);
                 }
             }
-            most = Math.max(
-                    most,
-                    cluster.members.stream()
+            down.add(                    cluster.members.stream()
                             .filter(member -> !cluster.node(member).life().alive())
                             .count());
         }
-        return most;
+        return down;
     }
 
     private static List<SimulatedNode> groupsWith(Simulation cluster, SimulatedNode node) {

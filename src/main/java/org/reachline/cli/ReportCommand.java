@@ -62,7 +62,11 @@ final class ReportCommand implements Callable<Integer> {
                         .orElse(query);
             }
             List<JobSummary> jobs = client.jobs(query);
-            checkArgument(!jobs.isEmpty(), "no job matches");
+            if (jobs.isEmpty()) {
+                checkArgument(client.jobs(JobQuery.newest(1)).isEmpty(), "no job matches");
+                spec.commandLine().getOut().println(json ? Json.write(NightReport.NONE) : "The cluster has no jobs.");
+                return ExitCode.CLEAN;
+            }
             NightReport night = NightReport.of(jobs, System.currentTimeMillis());
             spec.commandLine().getOut().println(json ? Json.write(night) : NightText.of(night));
         }

@@ -75,7 +75,8 @@ class NightCommandsTest {
     @Test
     void theReportAddsUpWhatTheResultsSayTheyHaveCost() {
         long beforeMillis = System.currentTimeMillis();
-        run("report").expect(2);
+        assertThat(run("report").expect(0).out()).contains("no jobs");
+        assertThat(run("report", "--json").expect(0).out()).contains("\"jobs\":0");
         JobWork work = check(PUSHER).work();
 
         NightReport night = Json.read(run("report", "--json").expect(0).out().getBytes(UTF_8), NightReport.class);

@@ -34,6 +34,10 @@ public record NightReport(
         List<Share> owners,
         List<Share> lines,
         List<Share> costliestJobs) {
+    /** That of a cluster without jobs. */
+    public static final NightReport NONE =
+            new NightReport(0, 0, 0, 0, 0, 0, 0, 0, 0, null, List.of(), List.of(), List.of());
+
     private static final int COSTLIEST_JOBS = 10;
 
     /** What the jobs of one owner or line have cost, or one job. */

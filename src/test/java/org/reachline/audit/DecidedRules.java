@@ -128,9 +128,16 @@ final class DecidedRules {
         return verdicts.result()
                 .path("warnings")
                 .valueStream()
-                .filter(warning -> !warning.at("/subjects/0/name").asText().equals("not ruled out"))
+                .filter(warning -> !isOnlyDoubt(warning.path("subjects")))
                 .map(warning -> warning.path("kind").asText().toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());
+    }
+
+    private static boolean isOnlyDoubt(JsonNode subjects) {
+        return !subjects.isEmpty()
+                && subjects.valueStream()
+                        .map(subject -> subject.path("name").asText())
+                        .allMatch(name -> name.equals("not ruled out") || name.startsWith("and "));
     }
 
     private void require(boolean isRight, String problem) {

@@ -39,20 +39,25 @@ final class EarlyVerdictRules {
         return breaches;
     }
 
-    /** Returns the verdicts that a job has shown, and then left undecided at its limit. */
+    /** Returns the verdicts that a job has shown, and then left undecided, or has failed without at its time limit. */
     static List<Breach> checkThatTheyStay(List<Exchange> record) {
         Map<String, List<Exchange>> histories = histories(record);
         var breaches = new ArrayList<Breach>();
         for (Shown verdict : shown(record)) {
             List<Exchange> history = histories.get(verdict.job());
             history.stream()
-                    .filter(end -> Set.of("complete", "decided").contains(end.jobStatus()))
+                    .filter(end -> Set.of("complete", "decided").contains(end.jobStatus()) || failedAtTimeLimit(end))
                     .findFirst()
-                    .filter(end -> !isIn(verdict, end.reply()))
+                    .filter(end -> failedAtTimeLimit(end) || !isIn(verdict, end.reply()))
                     .ifPresent(end ->
                             breaches.add(Breach.of(Promise.SHOWN_VERDICT_STAYS, end, "Its result lacks " + verdict)));
         }
         return breaches;
+    }
+
+    private static boolean failedAtTimeLimit(Exchange end) {
+        return end.jobStatus().equals("failed")
+                && end.reply().path("error").asText().contains("time limit");
     }
 
     private static Map<String, List<Exchange>> histories(List<Exchange> record) {

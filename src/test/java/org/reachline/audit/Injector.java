@@ -11,8 +11,12 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Does each kind of harm to a cluster, on top of whatever harm it has already. For one thread. */
-record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breach> breaches) {
+/**
+ * Does each kind of harm to a cluster, on top of whatever harm it has already. For one thread.
+ *
+ * @param onTokensMisdated runs when a clock is set wrong by more than a token's life
+ */
+record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breach> breaches, Runnable onTokensMisdated) {
     private static final Pattern COMPOSING = Pattern.compile(" started on (\\S+): .*phase=composing");
     private static final Duration WORTH_SAVING = Duration.ofSeconds(11);
     private static final Duration TIME_TO_COMPOSE = Duration.ofSeconds(60);
@@ -23,6 +27,7 @@ record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breac
     private static final Duration TIME_TO_FIND_SLOW = Duration.ofSeconds(10);
     private static final Duration WORKERS_DELAY = Duration.ofSeconds(10);
     private static final Duration TIME_TO_RESIZE = Duration.ofMillis(700);
+    private static final Duration TOKENS_LIFE = Duration.ofDays(90);
     private static final List<Duration> CLOCK_ERRORS =
             List.of(Duration.ofHours(2), Duration.ofDays(31), Duration.ofDays(3650));
 
@@ -170,6 +175,10 @@ record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breac
         Duration error =
                 CLOCK_ERRORS.get(random.nextInt(CLOCK_ERRORS.size())).multipliedBy(random.nextBoolean() ? 1 : -1);
         log.note("  off by " + error.toHours() + " hours, and then the other way");
+        // A token may be made under the one error, and used under the other.
+        if (error.abs().multipliedBy(2).compareTo(TOKENS_LIFE) >= 0) {
+            onTokensMisdated.run();
+        }
         victim.clock().set(error);
         Thread.sleep(TIME_TO_WRITE);
         victim.clock().set(error.negated());

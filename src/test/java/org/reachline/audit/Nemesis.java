@@ -2,6 +2,8 @@ package org.reachline.audit;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.TreeSet;
+import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,13 +35,17 @@ final class Nemesis {
     private final Deque<Fault> deck = new ArrayDeque<>();
     private final List<Breach> breaches = new ArrayList<>();
     private final List<Round> rounds = new ArrayList<>();
+
+    /** The places among the rounds of those in which a valid token may look expired. */
+    private final Set<Integer> misdatingRounds = new TreeSet<>();
+
     private AuditedNode leader;
 
     Nemesis(Cluster cluster, Machines machines, FaultLog log, long seed) {
         this.cluster = cluster;
         this.machines = machines;
         this.log = log;
-        this.injector = new Injector(cluster, machines, log, breaches::add);
+        this.injector = new Injector(cluster, machines, log, breaches::add, () -> misdatingRounds.add(rounds.size()));
         this.schedule = new Random(seed);
     }
 
@@ -109,6 +115,11 @@ final class Nemesis {
     List<Round> finish() throws IOException {
         endRound(List.of(), System.nanoTime());
         return rounds;
+    }
+
+    /** Returns the finished rounds in which a clock was so wrong that a valid token may have looked expired. */
+    List<Round> roundsThatMisdateTokens() {
+        return misdatingRounds.stream().map(rounds::get).toList();
     }
 
     private void endRound(List<Fault> faults, long startNanos) throws IOException {

@@ -60,8 +60,7 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
             List<Round> rounds = nemesis.finish();
             AuditJson.writeLines(
                     wrongClocksFile(),
-                    rounds.stream()
-                            .filter(round -> round.faults().stream().anyMatch(Fault::setsClock))
+                    nemesis.roundsThatMisdateTokens().stream()
                             .map(round -> new Round(round.faults(), round.startNanos(), round.endNanos(), ""))
                             .toList());
             return AuditVerdict.ofFaults(nemesis.breaches(), rounds, readRecord());

@@ -76,6 +76,15 @@ class VerdictRulesTest {
                 .containsExactly(Promise.SHOWN_VERDICT_STAYS);
     }
 
+    @Test
+    void anEarlyPassOfAJobThatThenFailsAtItsTimeLimitIsCaught() {
+        Exchange end = read("{status: \"failed\", error: \"the time limit of 5 s has passed\"}");
+
+        assertThat(EarlyVerdictRules.checkThatTheyStay(List.of(running("holding: [\"takt\"]"), end)))
+                .extracting(Breach::promise)
+                .containsExactly(Promise.SHOWN_VERDICT_STAYS);
+    }
+
     private static Exchange running(String verdicts) {
         return read("{status: \"running\", progress: {verdicts: {" + verdicts + "}}}");
     }

@@ -50,8 +50,8 @@ final class DecidingDriver implements Job {
     /** Most counts are over by then. */
     private static final long COUNTS_HEAD_START_MILLIS = 5_000;
 
-    /** Beside a count that has lasted so long, even deciders that find nothing add little. */
-    private static final long LONG_COUNT_MILLIS = 300_000;
+    /** Beside a count that has lasted for so many times the {@link #PATIENCE}, even deciders that find nothing add little. */
+    private static final int PATIENCES_OF_LONG_COUNT = 5;
 
     /** A count has this part of a time limit before the deciders compete with it. */
     private static final int TIME_LIMIT_PER_HEAD_START = 4;
@@ -108,6 +108,10 @@ final class DecidingDriver implements Job {
 
     private boolean soughtStoredProofs;
     private boolean outOfTime;
+
+    /** Whether deciders that had ended their trial are at what the count has left undecided. */
+    private boolean resumedAfterTrial;
+
     private boolean hasFocused;
     private boolean runningOutOfPatience;
 
@@ -180,7 +184,7 @@ final class DecidingDriver implements Job {
             deciders.start();
         } else {
             deciders.startTrial();
-            after(LONG_COUNT_MILLIS, deciders::start);
+            after(PATIENCES_OF_LONG_COUNT * patience.toMillis(), deciders::start);
         }
     }
 
@@ -312,7 +316,14 @@ final class DecidingDriver implements Job {
     }
 
     private void proceedFrom(Result.Complete complete) {
-        if (options.verdictsOnly() && !complete.undecided().isEmpty() && !deciders.haveEnded() && !outOfTime) {
+        boolean leavesWork = !complete.undecided().isEmpty() && !deciders.haveEnded() && !outOfTime;
+        if (leavesWork && deciders.haveEndedOnlyTheirTrial()) {
+            // They get the time that they would have had beside the count.
+            resumedAfterTrial = true;
+            deciders.need();
+            after(age.elapsed().toMillis(), () -> outOfTime = true);
+        }
+        if (leavesWork && !deciders.haveEnded() && (options.verdictsOnly() || resumedAfterTrial)) {
             return;
         }
         deciders.takeInterim();

@@ -235,6 +235,11 @@ final class JobDeciders {
         return ended;
     }
 
+    /** Whether their trial has left something open, and no whole run has followed. */
+    boolean haveEndedOnlyTheirTrial() {
+        return started && running == null && !ended;
+    }
+
     /** Whether an answer of theirs is on the board. That of the brief walks does not count. */
     boolean areHeardOf() {
         return firstNews.isDone();

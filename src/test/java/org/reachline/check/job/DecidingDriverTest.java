@@ -371,6 +371,27 @@ class DecidingDriverTest {
         assertThat(result.deadlock()).isFalse();
     }
 
+    /** The deciders can use 32 of the cores. They never get to their own walks. */
+    @Test
+    void idleCoresFindTheBugThatStalledDecidersLeaveOpenAndEndTheJob() {
+        Decider busy = (_, _) -> {
+            while (true) {
+                Interruption.poll();
+            }
+        };
+        List<Decider> stalling = List.of(ALL_BUT_PROPERTIES, busy, WalkDecider.FIRST);
+
+        try (LocalChecker checker = new LocalChecker(data, store, 48, 256L << 20, stalling)) {
+            Result.Decided result = (Result.Decided) checker.check("model", () -> parse(LATE), VERDICTS_ONLY)
+                    .result()
+                    .join();
+
+            assertThat(Findings.of(result)).extracting(Finding::name).containsExactly("press.back in Day");
+            assertThat(result.undecided()).isEmpty();
+            assertThat(Json.write(result)).contains("a random walk");
+        }
+    }
+
     @Test
     void aFindingShowsInTheProgressLongBeforeTheResult() {
         try (LocalChecker checker = checker(LATE_RUN, ENDLESS)) {

@@ -11,7 +11,7 @@ public interface VerdictLog {
     /** @param news the rulings that it has not been given before, which a later driver needs to keep these verdicts */
     void show(VerdictsSoFar known, Decisions news);
 
-    /** Returns the news of the job's earlier drivers, in any order. */
+    /** Returns the news of the job's earlier drivers, in any order. Each may be unpacked only when it is read. */
     default List<Decisions> shownEarlier() {
         return List.of();
     }

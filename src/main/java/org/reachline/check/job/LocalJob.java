@@ -95,9 +95,9 @@ public final class LocalJob implements Job {
         var _ = Interruption.shielded(() -> result.complete(last));
     }
 
-    /** Once the model is read, the driver watches the time limit. */
+    /** Once the model is read, the driver watches the time limit. A job that has shown verdicts must be read, to end with them. */
     private void limitReading(TaskRunner runner) {
-        if (options.timeLimitMillis() > 0) {
+        if (options.timeLimitMillis() > 0 && log.shownEarlier().isEmpty()) {
             JobTimer.start(
                     runner,
                     label.millisLeftOf(options.timeLimitMillis()) + READING_GRACE_MILLIS,

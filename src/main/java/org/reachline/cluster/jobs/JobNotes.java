@@ -165,6 +165,10 @@ public final class JobNotes {
                 .toList();
     }
 
+    public boolean hasRulings(String job) {
+        return namesOfRulings(job).findAny().isPresent();
+    }
+
     /** Tells whether a later driver of the same job has reported rulings, which this one therefore lacks. */
     public boolean hasRulingsAfter(DriverId driver) {
         return namesOfRulings(driver.job())

@@ -289,13 +289,14 @@ final class Drivers {
 
     /**
      * Ends the jobs that are past their time limits, and that no node may drive. One that only waits for a seat is left to
-     * its next driver, which ends it with what its tasks have found.
+     * its next driver, which ends it with what its tasks have found. So is one that has shown verdicts, unless it may be what ends its nodes.
      */
     void endOverdue() {
         long nowMillis = environment.nowMillis();
         List<ScheduledJob> overdue = owners.values().stream()
                 .flatMap(owner -> owner.undriven.stream())
                 .filter(this::isOverdue)
+                .filter(job -> job.suspicion.confined() || !notes.hasRulings(job.id()))
                 .toList();
         List<WorkerHost> usable = overdue.isEmpty() ? List.of() : fleet.offCatalog(fleet.usable(nowMillis));
         for (ScheduledJob job : overdue) {

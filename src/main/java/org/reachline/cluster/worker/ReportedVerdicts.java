@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +60,7 @@ final class ReportedVerdicts implements VerdictLog {
 
     @Override
     public List<Decisions> shownEarlier() {
-        return earlier.stream().map(news -> news.unpack(Decisions.class)).toList();
+        return Lists.transform(earlier, news -> news.unpack(Decisions.class));
     }
 
     /** Says it all again, in a new session. Call it on the environment's thread. */

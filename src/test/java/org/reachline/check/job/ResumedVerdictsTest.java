@@ -10,6 +10,10 @@ import static org.reachline.check.job.DecidingDriverTest.SOUND;
 import static org.reachline.check.job.DecidingDriverTest.VERDICTS_ONLY;
 import static org.reachline.check.job.DecidingDriverTest.parse;
 
+import org.reachline.check.Status;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +85,19 @@ class ResumedVerdictsTest {
         showInTurn(SOUND, ALL_BUT_PROPERTIES, BOUND, (board, _) -> board.distrustProofs());
 
         assertThat(resume(SOUND, VERDICTS_ONLY.within(1_000)).undecided()).isNotEmpty();
+    }
+
+    @Test
+    void aJobThatHasShownVerdictsIsReadHoweverLongItsTimeLimitHasPassed() {
+        showInTurn(SOUND, ALL_BUT_PROPERTIES, BOUND);
+        LocalJob job = new LocalJob(
+                "model", "job", Duration.ZERO, Duration.ofMinutes(1), () -> parse(SOUND), VERDICTS_ONLY.within(1_000));
+        job.showVerdictsTo(log);
+        Executor busy = CompletableFuture.delayedExecutor(2_500, TimeUnit.MILLISECONDS);
+
+        job.begin(DecidingDriverTest.runner(Store.NONE, new ScriptedRunner(1), ENDLESS), busy);
+
+        assertThat(job.result().join().status()).isEqualTo(Status.DECIDED);
     }
 
     @Test

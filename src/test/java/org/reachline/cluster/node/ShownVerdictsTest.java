@@ -94,6 +94,24 @@ class ShownVerdictsTest {
     }
 
     @Test
+    void aJobThatHasShownVerdictsWaitsForADriverPastItsTimeLimit() {
+        first.lastDriver = null;
+        SimulatedClient limited =
+                cluster.submit("bob", CheckOptions.DEFAULT.within(20_000), List.of(SimulatedTask.composition(1, 600)));
+        SimulatedNode driver = awaitDriver();
+        showPass(driver, 0, 1);
+        cluster.time.pass(1_000);
+        cluster.nodes.stream().filter(node -> !node.equals(driver)).forEach(SimulatedNode::drain);
+        driver.stop();
+        cluster.time.pass(40_000);
+        assertThat(limited.done()).isFalse();
+
+        driver.restart();
+
+        assertThat(cluster.time.runUntil(limited::done, 30_000)).isTrue();
+    }
+
+    @Test
     void theRulingsLeaveTheCatalogWithTheirJob() {
         showPass(first, 0, 1);
         cluster.time.pass(1_000);

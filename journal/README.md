@@ -189,6 +189,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [An oracle from the manual alone](oracle.md)
 - [The audit of 0.5.0](audit-of-0.5.0.md)
 - [The audit of 0.7.0](audit-of-0.7.0.md)
+- [A verdict that was shown stays](shown-verdicts.md)
 - [Twelve packages, and one name for each class](twelve-packages.md)
 - [What the design review said could go](what-could-go.md)
 - [A module for the benchmarks, and a search for dead code](a-smaller-product.md)

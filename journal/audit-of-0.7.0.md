@@ -44,8 +44,7 @@ By hand, a composition of 551,877,687 states got `TERM` after 11 s, went on on a
 ## What they found
 
 - **A pass that was shown can end as undecided** (701, two jobs). One had shown all its 169 passes. Its driver was paused while the leader had `TERM`, its proofs began again, and its time limit left 129 open.
-  The other lost one pass to a power cut and the 60 s after a finding. Only the driver and the leader hold a running job's answers. It is now a known issue with a test.
-  The rule leaves out jobs that lived through an election, so it still holds the product to the loss of any one node but the leader.
+  The other lost one pass to a power cut and the 60 s after a finding. Only the driver and the leader hold a running job's answers. It has since been [mended](shown-verdicts.md).
 - **A short search started over** (703). The node that had saved its checkpoint was dead for 33 s, and another's disk had been put back. That fits the known issue of that name, but the log does not say who held the second copy. The rule still calls it a breach.
 - **Two builds with a changed format lose their leader** (702). A field had left the restart permit, and each new leader failed to read the old one. Neither build is released, so no promise is broken.
   But nothing refused the mix. Only a raised version does, so run the audit with `--upgrade-from` before each release that is to be upgraded node by node.
@@ -56,6 +55,15 @@ By hand, a composition of 551,877,687 states got `TERM` after 11 s, went on on a
 - The count's warning that a cycle is "not ruled out" is no finding, so a proof may rightly lack it.
 - A time limit may cost a trace.
 - The rule on tokens was older than their expiry. A refusal now passes if the token was made or used in a round with a wrong clock. A revoked token must still never work.
+
+A further model read these, and the rule that had left out jobs which lived through an election. None was as strict as it could be:
+
+| Rule | What it let pass | Now |
+|---|---|---|
+| "Not ruled out" | A whole warning whose first subject was such a doubt, also if a later one was a real cycle | Only a warning with nothing but doubts |
+| Traces at a time limit | Any missing trace of a job that had a limit | Only of one that has lasted that long. The one case in the records took 13.5 s of 12. |
+| Tokens | Any refusal under any wrong clock, though two hours or 31 days cannot end a token of 90 days | Only under the error of ten years. It still does not ask whether the wrong clock was the leader's, since the lead may move within a round. |
+| Shown verdicts | Elections, and a job that showed verdicts and then failed at its time limit | Neither |
 
 ## Changed tests
 

@@ -74,6 +74,27 @@ On eight real processes with five members, 20 revisions kept all eight busy, and
 
 The job that kills its nodes without a sign, where nobody restarts any, stays a known issue. `OrdinaryFaultsTest` has a job that must go on after all workers and one member were killed under it by chance, and the leader sees the same in both cases.
 
+## Several jobs that crash their nodes
+
+A tester, a model, simulated revisions that each crash their nodes after 8 s, which are restarted 10 s later. The exposure was worse than stated above. It needed no one moment, and it never ended:
+each stall brought a new leader, which knew of no crash and gave each job a member again.
+
+Now a leader counts the members that it has lost, and those whose process is younger than the jobs that it has inherited. With two of them, all jobs share one minority, chosen by name and without the leader.
+That lasts until no member has crashed for five minutes, so such revisions keep it up themselves. Work under which nodes were lost takes further members only from that minority. Members that are told to stop do not count.
+
+Seconds of 500 without a majority:
+
+| Nodes | Revisions | Killed, before | After | Broken down, before | After |
+|---|---|---|---|---|---|
+| 8 | 2 | 148 | 13 | 136 | 14 |
+| 8 | 6 | 261 | 12 | 292 | 12 |
+| 8 | 300 before, 40 after | 250 | 10 | 241 | |
+| 20 | 2 | 173 | 13 | 39 | |
+| 20 | 6 | 243 | | 258 | 12 |
+
+The first stall stays, as a known issue with a test. Before the first crash such a night looks like a sound one, so only idle members or a child process could prevent it. Revisions that take over five minutes to crash a node may repeat it.
+The cost is that a majority of the members idles for five minutes after a power cut in mid-night. By the table above, that slows eight machines by a sixth for that time, and is lost in the noise from 32 on.
+
 ## Tests whose expectation changed
 
 `ShieldedMembersTest` forbids that one job has all of eight nodes, and some older tests of `SchedulingTest` expected just that. Both cannot hold. These differ from what they asked before there was a shield:
@@ -87,3 +108,10 @@ The job that kills its nodes without a sign, where nobody restarts any, stays a 
 | `aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup` | On eight nodes, with its 30 million states, it has `--spread 8`. Without that it runs on seven, with seven eighths of those states. |
 
 In `ShieldedMembersTest`, a job whose workers have all crashed now keeps its one member, where it had none for the first 30 s.
+
+A second reader, a model, compared these with the tests before the shield:
+
+- The tests with two more nodes, the 98 cores and the group that loses the leader are as strict as the shield allows.
+- `theLeaderOfALargeClusterTakesNoTaskHoweverMuchWaits` had also had its wait cut from 20 s to 10 s. It is back, and passes.
+- `tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes` **was eased**: three more nodes give its job nine, where it had eight. With eight a task takes three turns. That case is back as a known issue. It costs a restore, and no work.
+- `ShieldedMembersTest` had only one crashing job at a time, which hid the repeated stalls above. It still has only three members.

@@ -42,7 +42,7 @@ class SchedulingTest {
         Simulation cluster = Simulation.settled(nodes);
         IntStream.range(0, 4).forEach(job -> cluster.submit("ann", NO_REUSE, tasks(job * nodes, nodes / 2, 1e9)));
 
-        cluster.time.pass(10_000);
+        cluster.time.pass(20_000);
 
         assertThat(cluster.attempts.stream()
                         .flatMap(attempt -> attempt.group.members().stream())
@@ -333,14 +333,23 @@ class SchedulingTest {
 
     @Test
     void tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes() {
-        Simulation cluster = Simulation.settled(11);
+        assertTwoTurnsAtMost(givingOneJob(9));
+    }
+
+    @Test
+    @KnownIssue(because = "a task may be suspended each time that the groups need a further node", failsWith = "turns")
+    void tasksThatDoNotFitSideBySideTakeTwoTurnsAtMostWithNoNodeToSpare() {
+        assertTwoTurnsAtMost(givingOneJob(8));
+    }
+
+    private static void assertTwoTurnsAtMost(Simulation cluster) {
         cluster.submit("ann", NO_REUSE, tasks(0, 8, 4e8));
         cluster.finish(HOUR_MILLIS);
         assertThat(cluster.clients.getFirst().result().status()).isEqualTo(Status.COMPLETE);
         assertThat(cluster.attempts).anyMatch(attempt -> attempt.resumedStates > 200_000_000);
         for (int task = 0; task < 8; task++) {
             List<SimulatedAttempt> turns = attemptsAt(cluster, task);
-            assertThat(turns).hasSizeBetween(1, 2);
+            assertThat(turns).as("turns").hasSizeBetween(1, 2);
             assertThat(turns.getLast().resumedStates)
                     .isEqualTo(
                             turns.size() == 1 ? 0 : turns.getFirst().progress().states());

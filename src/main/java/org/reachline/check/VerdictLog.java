@@ -8,7 +8,11 @@ import org.reachline.model.task.VerdictsSoFar;
 public interface VerdictLog {
     VerdictLog NONE = (_, _) -> {};
 
-    /** @param news the rulings that it has not been given before, which a later driver needs to keep these verdicts */
+    /**
+     * Has the job's progress show these verdicts.
+     *
+     * @param news the rulings that it has not been given before, which a later driver needs to keep them
+     */
     void show(VerdictsSoFar known, Decisions news);
 
     /** Returns the news of the job's earlier drivers, in any order. Each may be unpacked only when it is read. */

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  *
  * @param onTokensMisdated runs when a clock is set wrong by more than a token's life
  */
-record Injector(Cluster cluster, Machines machines, FaultLog log, Consumer<Breach> breaches, Runnable onTokensMisdated) {
+record Injector(
+        Cluster cluster, Machines machines, FaultLog log, Consumer<Breach> breaches, Runnable onTokensMisdated) {
     private static final Pattern COMPOSING = Pattern.compile(" started on (\\S+): .*phase=composing");
     private static final Duration WORTH_SAVING = Duration.ofSeconds(11);
     private static final Duration TIME_TO_COMPOSE = Duration.ofSeconds(60);

@@ -2,8 +2,6 @@ package org.reachline.audit;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,7 +11,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 
 /**
  * Injects faults in rounds of up to three that overlap, then undoes them and waits for the cluster to recover. The seed

@@ -2,13 +2,12 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
-import org.reachline.check.VerdictLog;
-import java.util.List;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +24,7 @@ import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.VerdictLog;
 import org.reachline.check.deciding.QuickCounts;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decisions;
@@ -249,7 +249,10 @@ final class DecidingDriver implements Job {
         var _ = result.thenRun(started::cancel);
         var _ = started.result().thenAccept(ended -> {
             if (!mayDecide()
-                    || (!deciders.haveStarted() && !isResumed() && started.partial().isEmpty() && !mayRefuteStoredProofs(ended))) {
+                    || (!deciders.haveStarted()
+                            && !isResumed()
+                            && started.partial().isEmpty()
+                            && !mayRefuteStoredProofs(ended))) {
                 finish(ended);
             } else {
                 step(() -> takeCount(ended));

@@ -2,11 +2,9 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
-import org.reachline.decide.Ruling;
-import org.reachline.check.VerdictLog;
-import java.util.Map;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,8 +15,10 @@ import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.VerdictLog;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decisions;
+import org.reachline.decide.Ruling;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.VerdictsSoFar;

@@ -1,6 +1,5 @@
 package org.reachline.check.job;
 
-import org.reachline.check.VerdictLog;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +11,7 @@ import org.reachline.check.Result;
 import org.reachline.check.ResultLabels;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.VerdictLog;
 import org.reachline.model.LeftOut;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.diagnostic.ModelException;

@@ -1,6 +1,5 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.check.VerdictLog;
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Map;
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import org.reachline.check.Failures;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.check.VerdictLog;
 import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.check.job.LocalJob;
 import org.reachline.cluster.protocol.JobEnding;
@@ -134,11 +134,7 @@ final class ClusterJob {
 
     /** Completes on the job's executor, unless that was too busy to begin it. A lack of heap or threads fails the future, since another node may have room. */
     private CompletableFuture<Result> check(
-            Supplier<ParsedModel> model,
-            Duration age,
-            Duration used,
-            CheckOptions options,
-            VerdictLog log) {
+            Supplier<ParsedModel> model, Duration age, Duration used, CheckOptions options, VerdictLog log) {
         LocalJob job = new LocalJob(spec.model(), spec.id(), age, used, model, options);
         job.showVerdictsTo(log);
         job.begin(runner, steps);

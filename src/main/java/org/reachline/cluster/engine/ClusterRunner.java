@@ -1,6 +1,5 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.check.VerdictLog;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import org.reachline.check.Result;
 import org.reachline.check.ResultLabels;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.VerdictLog;
 import org.reachline.check.deciding.ModelBytes;
 import org.reachline.check.deciding.QuickCounts;
 import org.reachline.check.deciding.WalkOrder;

@@ -1,15 +1,11 @@
 package org.reachline.cluster.jobs;
 
-import org.reachline.cluster.protocol.Report;
-import org.reachline.cluster.protocol.Packed;
-import org.reachline.cluster.protocol.DriverId;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.io.IOException;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +13,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
+import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.Protocols;
+import org.reachline.cluster.protocol.Report;
 import org.reachline.platform.store.Cbor;
 
 /**

@@ -28,7 +28,8 @@ public sealed interface LeaderOrder extends SessionMessage {
      *
      * @param shown the rulings that those have {@link Report.VerdictsKnown reported}
      */
-    record Drive(DriverId driver, JobSpec job, long ageMillis, long spentMillis, List<Packed> shown) implements LeaderOrder {
+    record Drive(DriverId driver, JobSpec job, long ageMillis, long spentMillis, List<Packed> shown)
+            implements LeaderOrder {
         @Override
         public int cargoBytes() {
             return job.size() + Packed.sizeOf(shown);

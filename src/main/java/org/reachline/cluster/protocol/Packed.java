@@ -1,6 +1,5 @@
 package org.reachline.cluster.protocol;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -8,6 +7,7 @@ import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.store.Cbor;
 

@@ -63,7 +63,8 @@ public sealed interface Report extends SessionMessage {
      *
      * @param rulings what they rest on, in parts, of which this driver has reported {@code firstPart} before
      */
-    record VerdictsKnown(DriverId driver, VerdictsSoFar verdicts, int firstPart, List<Packed> rulings) implements OfJob {
+    record VerdictsKnown(DriverId driver, VerdictsSoFar verdicts, int firstPart, List<Packed> rulings)
+            implements OfJob {
         @Override
         public int cargoBytes() {
             return Packed.sizeOf(rulings);

@@ -254,7 +254,8 @@ final class Drivers {
         JobRecord record = job.entry.job();
         undeliveredBytes += spec.size();
         job.fileBytes = spec.size() + spec.sources().plainBytes();
-        host.send(new LeaderOrder.Drive(job.driverId(), spec, ledger.ageMillis(record), spentMillis(job), notes.shownRulings(job.id())));
+        host.send(new LeaderOrder.Drive(
+                job.driverId(), spec, ledger.ageMillis(record), spentMillis(job), notes.shownRulings(job.id())));
         job.tellCost();
     }
 

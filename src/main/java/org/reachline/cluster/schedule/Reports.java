@@ -1,9 +1,9 @@
 package org.reachline.cluster.schedule;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.reachline.cluster.protocol.AttemptSpec;
@@ -156,11 +156,13 @@ final class Reports {
     /** A driver that has been replaced meanwhile shows nothing, since its successor may have started without those rulings. */
     private void showOnceDurable(ScheduledJob job, Report.VerdictsKnown known) {
         CompletableFuture<Void> kept = lead.notes().keepRulings(known);
-        job.lastShowing = job.lastShowing.runAfterBoth(kept, () -> lead.environment().execute(() -> {
-            if (job.driverId().equals(known.driver())) {
-                job.noteVerdicts(known.verdicts());
-            }
-        }));
+        job.lastShowing = job.lastShowing.runAfterBoth(
+                kept,
+                () -> lead.environment().execute(() -> {
+                    if (job.driverId().equals(known.driver())) {
+                        job.noteVerdicts(known.verdicts());
+                    }
+                }));
     }
 
     private void handleAttempt(WorkerHost host, Report.OfAttempt report) {

@@ -1,7 +1,5 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.cluster.protocol.Packed;
-import org.reachline.check.VerdictLog;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,10 +13,12 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
+import org.reachline.check.VerdictLog;
 import org.reachline.cluster.JobCost;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -44,7 +44,12 @@ final class DrivenJob implements Engine.TaskRequests {
     private Optional<Report> ended = Optional.empty();
     private volatile JobCost cost;
 
-    DrivenJob(DriverId id, List<Packed> shown, ClusterEnvironment environment, Consumer<Report> reports, LongSupplier leaderlessMillis) {
+    DrivenJob(
+            DriverId id,
+            List<Packed> shown,
+            ClusterEnvironment environment,
+            Consumer<Report> reports,
+            LongSupplier leaderlessMillis) {
         this.leaderlessMillis = leaderlessMillis;
         this.id = id;
         this.environment = environment;

@@ -1,11 +1,11 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.check.VerdictLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Answer;
+import org.reachline.check.VerdictLog;
 import org.reachline.cluster.JobCost;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;

@@ -6,27 +6,27 @@ import static org.reachline.check.job.DecidingDriverTest.BOUND;
 import static org.reachline.check.job.DecidingDriverTest.SOUND;
 import static org.reachline.check.job.DecidingDriverTest.parse;
 
-import org.reachline.model.task.Task;
-import org.reachline.model.canonical.CanonicalTask;
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.check.Source;
-import org.reachline.check.Answer;
-import java.util.Optional;
-import java.util.List;
-import org.reachline.model.task.Verdict;
-import java.util.Collections;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.reachline.check.Answer;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
+import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.VerdictLog;
+import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.store.Store;
 import org.reachline.testing.PlainExplorer;
 
@@ -64,7 +64,13 @@ class DecidersTrialTest {
     /** Returns a run that lacks memory once the states are counted. */
     private TaskRun countWithoutJudging(Task task) {
         Outcome whole = PlainExplorer.explore(task, 20_000);
-        Outcome counted = new Outcome(true, whole.shares(), whole.witnesses(), whole.work(), Collections.nCopies(task.claims().size(), Verdict.UNDECIDED), true);
+        Outcome counted = new Outcome(
+                true,
+                whole.shares(),
+                whole.witnesses(),
+                whole.work(),
+                Collections.nCopies(task.claims().size(), Verdict.UNDECIDED),
+                true);
         return new TaskRun() {
             @Override
             public CompletableFuture<Answer> answer() {

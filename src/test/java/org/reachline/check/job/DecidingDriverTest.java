@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.reachline.check.VerdictLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +31,7 @@ import org.reachline.check.Source;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.VerdictLog;
 import org.reachline.check.deciding.Deciders;
 import org.reachline.check.deciding.ModelBytes;
 import org.reachline.check.report.JUnitReport;
@@ -645,7 +645,13 @@ class DecidingDriverTest {
     private static DecidingDriver start(
             String text, CheckOptions asked, Duration patience, Store kept, TaskRunner counts, Decider... inOrder) {
         DecidingDriver driver = new DecidingDriver(
-                JobLabel.of("model", "job", Duration.ZERO), parse(text), asked, runner(kept, counts, inOrder), Runnable::run, VerdictLog.NONE, patience);
+                JobLabel.of("model", "job", Duration.ZERO),
+                parse(text),
+                asked,
+                runner(kept, counts, inOrder),
+                Runnable::run,
+                VerdictLog.NONE,
+                patience);
         driver.start();
         return driver;
     }

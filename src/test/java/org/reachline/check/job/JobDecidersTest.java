@@ -2,7 +2,6 @@ package org.reachline.check.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.reachline.check.VerdictLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -15,6 +14,7 @@ import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.VerdictLog;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decisions;
 import org.reachline.decide.ModelQuestions;
@@ -103,7 +103,8 @@ class JobDecidersTest {
         List<VerdictsSoFar> shown = new ArrayList<>();
         CheckOptions options = new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, failFast, 5_000);
 
-        new JobDeciders(model, options, new Runner(), () -> own, steps::add, (known, _) -> shown.add(known)).post(Decisions.of(found));
+        new JobDeciders(model, options, new Runner(), () -> own, steps::add, (known, _) -> shown.add(known))
+                .post(Decisions.of(found));
 
         assertThat(shown.getFirst().findings()).singleElement().asString().contains("near");
         assertThat(shown.getLast().findings()).hasSize(posted);

@@ -10,14 +10,13 @@ import static org.reachline.check.job.DecidingDriverTest.SOUND;
 import static org.reachline.check.job.DecidingDriverTest.VERDICTS_ONLY;
 import static org.reachline.check.job.DecidingDriverTest.parse;
 
-import org.reachline.check.Status;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +25,7 @@ import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
+import org.reachline.check.Status;
 import org.reachline.check.VerdictLog;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.decide.Board;
@@ -60,8 +60,8 @@ class ResumedVerdictsTest {
     void aDriverThatStartsPastTheTimeLimitEndsWithThePassesThatWereShown(boolean verdictsOnly) {
         showInTurn(SOUND, ALL_BUT_PROPERTIES, BOUND);
 
-        Result.Decided result =
-                resume(SOUND, CheckOptions.DEFAULT.withVerdictsOnly(verdictsOnly).within(1_000));
+        Result.Decided result = resume(
+                SOUND, CheckOptions.DEFAULT.withVerdictsOnly(verdictsOnly).within(1_000));
 
         assertThat(result.undecided()).isEmpty();
         assertThat(result.deadlock()).isFalse();

@@ -2,9 +2,8 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.reachline.decide.Decisions;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -14,6 +13,7 @@ import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
+import org.reachline.decide.Decisions;
 import org.reachline.explore.Assignment;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
@@ -160,7 +160,12 @@ class DecidingTasksTest {
                     .isTrue();
             Engine.TaskRequests driver = lastDriver(cluster).orElseThrow();
             if (faulty && found) {
-                cluster.time.after(5_000, () -> driver.verdictLog().show(new VerdictsSoFar(0, 1, 9, List.of(), List.of("takt")), new Decisions(Map.of(), List.of(), Map.of(), Map.of(), 9, false)));
+                cluster.time.after(
+                        5_000,
+                        () -> driver.verdictLog()
+                                .show(
+                                        new VerdictsSoFar(0, 1, 9, List.of(), List.of("takt")),
+                                        new Decisions(Map.of(), List.of(), Map.of(), Map.of(), 9, false)));
             }
         }
         cluster.finish(HOUR_MILLIS);

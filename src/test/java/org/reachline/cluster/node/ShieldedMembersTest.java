@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,7 +186,8 @@ class ShieldedMembersTest {
         return membersDownEachSecond(cluster, crash, true);
     }
 
-    private static List<Long> membersDownEachSecond(Simulation cluster, Consumer<SimulatedNode> crash, boolean restarted) {
+    private static List<Long> membersDownEachSecond(
+            Simulation cluster, Consumer<SimulatedNode> crash, boolean restarted) {
         Map<SimulatedNode, Integer> busySeconds = new HashMap<>();
         List<Long> down = new ArrayList<>();
         for (int second = 0; second < SECONDS; second++) {
@@ -203,9 +204,9 @@ class ShieldedMembersTest {
                     busySeconds.remove(node);
                 }
             }
-            down.add(                    cluster.members.stream()
-                            .filter(member -> !cluster.node(member).life().alive())
-                            .count());
+            down.add(cluster.members.stream()
+                    .filter(member -> !cluster.node(member).life().alive())
+                    .count());
         }
         return down;
     }

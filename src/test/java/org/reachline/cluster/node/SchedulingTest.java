@@ -337,7 +337,9 @@ class SchedulingTest {
     }
 
     @Test
-    @KnownIssue(because = "a task may be suspended each time that the groups need a further node", failsWith = "turns")
+    @KnownIssue(
+            because = "a task may be suspended each time that the groups need a further node",
+            failsWith = "the turns of a task")
     void tasksThatDoNotFitSideBySideTakeTwoTurnsAtMostWithNoNodeToSpare() {
         assertTwoTurnsAtMost(givingOneJob(8));
     }
@@ -349,7 +351,7 @@ class SchedulingTest {
         assertThat(cluster.attempts).anyMatch(attempt -> attempt.resumedStates > 200_000_000);
         for (int task = 0; task < 8; task++) {
             List<SimulatedAttempt> turns = attemptsAt(cluster, task);
-            assertThat(turns).as("turns").hasSizeBetween(1, 2);
+            assertThat(turns).as("the turns of a task").hasSizeBetween(1, 2);
             assertThat(turns.getLast().resumedStates)
                     .isEqualTo(
                             turns.size() == 1 ? 0 : turns.getFirst().progress().states());

@@ -1,5 +1,9 @@
 package org.reachline.proof;
 
+import org.reachline.model.Transition;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import static org.reachline.proof.StationGraph.only;
 import static org.reachline.proof.StationGraph.union;
 
@@ -18,6 +22,9 @@ import org.reachline.proof.line.ModeOfLine;
 record ProgressGoal(int station, Fires steps, LineCondition state) {
     private static final long WORK_PER_SEARCH = 2_000_000;
     private static final int MOST_COMPOSITES = 3;
+
+    /** A station that reads more, as a shared transport does, gets a lemma for each of its waits. A slice then needs only the stations of one. */
+    private static final int MOST_READ_AT_ONCE = 3;
 
     /** A goal with a slice on which it may be shown to come. */
     record Attempt(ProgressGoal goal, Rung slice) {}
@@ -44,9 +51,12 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
             hiddenGoalsOf(station, read, cluster)
                     .forEach(goal -> attempts.add(
                             goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
+            if (cluster.graph.withThoseReadBy(only(station)).cardinality() > MOST_READ_AT_ONCE) {
+                waitsOf(station, cluster).forEach(goal -> attempts.add(goal.on(cluster, new BitSet(), goal.stationsRead(cluster))));
+            }
         });
         return attempts.stream()
-                .map(attempt -> new Attempt(attempt.goal, attempt.slice.forProgress(effort)))
+                .map(attempt -> new Attempt(attempt.goal, cluster.rungs.forProgress(attempt.slice, effort)))
                 .toList();
     }
 
@@ -71,6 +81,28 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
                         .map(part -> new ProgressGoal(station, cluster.line.noTransitions(), part)),
                 cluster.eventsSentBy(station).stream()
                         .map(event -> new ProgressGoal(station, event, LineCondition.constant(false))));
+    }
+
+    /** Returns a goal for each place on which a station waits for others: that one of the transitions fires which take from there. */
+    private static Stream<ProgressGoal> waitsOf(int station, ModeCluster cluster) {
+        ModeOfLine first = cluster.modes.stream().map(cluster.line::mode).filter(mode -> mode.stations().get(station)).findFirst().orElseThrow();
+        Map<Set<Integer>, List<Fires>> byPlaces = new LinkedHashMap<>();
+        for (int position : cluster.boundaries.get(station).tracked()) {
+            Transition waiting = first.net().transitions().get(first.transitionsOf().get(station).get(position));
+            if (waiting.fallsDue()) {
+                byPlaces.computeIfAbsent(waiting.takes().stream().map(Transition.Take::place).collect(Collectors.toSet()), _ -> new ArrayList<>())
+                        .add(cluster.line.transitionAt(station, position));
+            }
+        }
+        return byPlaces.values().stream().map(rivals -> new ProgressGoal(station, Fires.anyOf(rivals), LineCondition.constant(false)));
+    }
+
+    private BitSet stationsRead(ModeCluster cluster) {
+        BitSet read = new BitSet();
+        for (int mode : cluster.modes) {
+            steps.transitions().get(mode).forEach(step -> read.or(stationsBehind(step, cluster.line.mode(mode))));
+        }
+        return read;
     }
 
     /** Each slice has one sender, with what its steps read and what forces them, or with all that it reads. */

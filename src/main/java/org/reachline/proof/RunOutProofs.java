@@ -83,9 +83,7 @@ final class RunOutProofs {
                         .stream()
                         .mapToObj(StationGraph::only);
         return Stream.concat(Stream.of(new BitSet()), buffers)
-                .map(exact -> cluster.rungs
-                        .rung("", exact, slice, 1, WORK_PER_STATION)
-                        .forProgress(cluster.onSlices(effort)))
+                .map(exact -> cluster.rungs.forProgress(cluster.rungs.rung("", exact, slice, 1, WORK_PER_STATION), cluster.onSlices(effort)))
                 .distinct();
     }
 

@@ -17,18 +17,6 @@ record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mos
         this(words, exact, stations, mostZones, mostWork, false);
     }
 
-    /** Returns the rung for lemmas on progress, which seldom depend on how long anything takes. Only the last pass spends much on them. */
-    Rung forProgress(Effort effort) {
-        boolean last = effort == Effort.ALL;
-        return new Rung(
-                words,
-                exact,
-                stations,
-                mostZones,
-                last ? Math.max(mostWork, Effort.LARGE_LINE.lineWork) : mostWork,
-                !last);
-    }
-
     Rung withZones(int most) {
         return new Rung(words, exact, stations, most, mostWork, isTimeless);
     }

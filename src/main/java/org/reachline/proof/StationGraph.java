@@ -24,6 +24,9 @@ final class StationGraph {
     /** The counting ones that start with so many tokens, or move so many at once, that they multiply the line's markings. */
     final BitSet deep = new BitSet();
 
+    /** The others whose times differ between the modes. */
+    final BitSet retimed = new BitSet();
+
     /** Those that the guards of urgent switches read. In a slice without them, time may be frozen anywhere. */
     final BitSet freezing = new BitSet();
 
@@ -50,9 +53,17 @@ final class StationGraph {
             counting.set(station.index(), line.isCounting(station));
         });
         deep.and(counting);
+        without(stations, union(composite, counting)).stream().forEach(station -> retimed.set(station, modes.stream().map(line::mode).filter(mode -> mode.stations().get(station)).map(mode -> windowsOf(station, mode)).distinct().count() > 1));
         timed = modes.stream()
                 .flatMapToLong(mode -> Arrays.stream(line.mode(mode).net().clockStops()))
                 .anyMatch(stop -> stop > 0);
+    }
+
+    private static List<List<Long>> windowsOf(int station, ModeOfLine mode) {
+        return mode.transitionsOf().get(station).stream()
+                .flatMap(index -> mode.net().transitions().get(index).takes().stream())
+                .map(take -> List.of(take.earliest(), take.latest()))
+                .toList();
     }
 
     private void add(ModeOfLine mode) {

@@ -104,7 +104,7 @@ public final class Boundaries {
             quiet.set(input, isQuiet(inputs.get(input)));
         }
         List<Fires> outputs = sent.stream()
-                .filter(_ -> station.composite() || line.isCounting(station))
+                
                 .map(event -> Boundary.partOf(event, line, owner -> owner == station.index()))
                 .filter(own -> !own.isEmpty())
                 .distinct()

@@ -20,13 +20,13 @@ import org.reachline.proof.line.ModeOfLine;
 
 /** Something that a slice with some station may have to wait for: one of some steps, or else a state of it. Immutable. */
 record ProgressGoal(int station, Fires steps, LineCondition state) {
-    private static final long WORK_PER_SEARCH = 2_000_000;
+    
     private static final int MOST_COMPOSITES = 3;
 
     /** A station that reads more, as a shared transport does, gets a lemma for each of its waits. A slice then needs only the stations of one. */
     private static final int MOST_READ_AT_ONCE = 3;
 
-    /** A goal with a slice on which it may be shown to come. */
+    /** A goal with a slice on which it may be shown to come. Each pass sets the slice's budget. */
     record Attempt(ProgressGoal goal, Rung slice) {}
 
     /** Returns the attempts for each input of a cluster's stations, and for what their interfaces cannot promise. */
@@ -134,6 +134,6 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
 
     private Attempt on(ModeCluster cluster, BitSet exact, BitSet others) {
         BitSet slice = union(only(station), others, cluster.graph.freezing);
-        return new Attempt(this, cluster.rungs.rung("", exact, slice, 1, WORK_PER_SEARCH));
+        return new Attempt(this, cluster.rungs.rung("", exact, slice, 1, 0));
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.HashSet;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import com.google.common.collect.ImmutableMap;
@@ -41,10 +42,12 @@ final class ProgressProofs {
     private final @Nullable AllPaths paths;
     private final ReentrantLock proving = new ReentrantLock();
 
-    /** The lock guards these two. The second has the lemmas that each attempt was last given. */
+    /** The lock guards these three. The second has the lemmas that each attempt was last given. */
     private final Set<Attempt> attempts = new LinkedHashSet<>();
 
     private final Map<Attempt, List<ProgressLemma>> tried = new HashMap<>();
+
+    private final Set<Attempt> tooLarge = new HashSet<>();
 
     /** Each new lemma replaces the map. */
     private volatile Map<Attempt, ProgressLemma> lemmas = Map.of();
@@ -69,21 +72,22 @@ final class ProgressProofs {
     /** Proves all that an effort allows for a question about some stations, and returns itself. */
     ProgressProofs provedFor(BitSet stations, Effort effort) {
         Effort onSlices = cluster.onSlices(effort);
-        proveOnce(List.of(onSlices == Effort.ALL), () -> ProgressGoal.attemptsIn(cluster, onSlices));
+        proveOnce(List.of(onSlices), onSlices, () -> ProgressGoal.attemptsIn(cluster, onSlices));
         if (effort != Effort.LEMMAS) {
             StationGraph.both(stations, cluster.graph.deep).stream()
-                    .forEach(buffer -> proveOnce(
-                            List.of(effort, buffer), () -> ProgressGoal.attemptsOnTheLine(buffer, cluster, effort)));
+                    .forEach(buffer -> proveOnce(List.of(effort, buffer), onSlices, () -> ProgressGoal.attemptsOnTheLine(buffer, cluster, effort)));
         }
         return this;
     }
 
-    private void proveOnce(List<?> key, Supplier<List<Attempt>> further) {
+    private void proveOnce(List<?> key, Effort effort, Supplier<List<Attempt>> further) {
         if (!done.contains(key)) {
             proving.lock();
             try {
                 attempts.addAll(further.get());
-                proveInRounds();
+                tried.keySet().removeAll(tooLarge);
+                tooLarge.clear();
+                proveInRounds(effort.lemmaWork);
                 done.add(key);
             } finally {
                 proving.unlock();
@@ -91,7 +95,7 @@ final class ProgressProofs {
         }
     }
 
-    private void proveInRounds() {
+    private void proveInRounds(long mostWork) {
         List<Attempt> inOrder = List.copyOf(attempts);
         boolean gaining = true;
         for (int round = 0; gaining && round <= 2 * cluster.graph.stations.cardinality(); round++) {
@@ -101,7 +105,9 @@ final class ProgressProofs {
                         .filter(lemma -> !lemma.goal().equals(attempt.goal()) && !cluster.isWholeLine(attempt.slice()))
                         .toList();
                 if (!isTotal(lemmas.get(attempt)) && !given.equals(tried.put(attempt, given))) {
-                    Optional<ProgressLemma> found = prove(attempt, given).filter(lemma -> isNews(attempt, lemma));
+                    Optional<ProgressLemma> found = prove(attempt, given, mostWork);
+ if (found.isEmpty()) { tooLarge.add(attempt); }
+ found = found.filter(lemma -> isNews(attempt, lemma));
                     found.ifPresent(lemma -> lemmas = ImmutableMap.<Attempt, ProgressLemma>builder()
                             .putAll(lemmas)
                             .put(attempt, lemma)
@@ -131,8 +137,7 @@ final class ProgressProofs {
         return all().stream().filter(lemma -> lemma.helps(rung)).toList();
     }
 
-    private Optional<ProgressLemma> prove(Attempt attempt, List<ProgressLemma> given) {
-        Rung rung = attempt.slice();
+    private Optional<ProgressLemma> prove(Attempt attempt, List<ProgressLemma> given, long mostWork) { Rung rung = attempt.slice().withAtLeast(mostWork);
         if (cluster.isTooLarge(RegionQuery.class, rung)) {
             return Optional.empty();
         }

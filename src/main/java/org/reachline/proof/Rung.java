@@ -17,6 +17,10 @@ record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mos
         this(words, exact, stations, mostZones, mostWork, false);
     }
 
+    Rung withAtLeast(long work) {
+ return new Rung(words, exact, stations, mostZones, Math.max(mostWork, work), isTimeless);
+}
+
     Rung withZones(int most) {
         return new Rung(words, exact, stations, most, mostWork, isTimeless);
     }

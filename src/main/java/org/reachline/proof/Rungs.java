@@ -70,11 +70,10 @@ final class Rungs {
         return new Rung(words, without(stations, reduced), stations, mostZones, mostWork);
     }
 
-    /** Lemmas on progress seldom depend on how long anything takes. Only the last pass has the times, and spends much on them. */
+    /** Lemmas on progress seldom depend on how long anything takes. Only the last pass has the times. */
     Rung forProgress(Rung slice, Effort effort) {
         return effort == Effort.ALL
-                ? new Rung("", slice.exact(), slice.stations(), 1, Effort.LARGE_LINE.lineWork)
-                : new Rung("", without(slice.exact(), graph.retimed), slice.stations(), 1, slice.mostWork(), true);
+                ? slice : new Rung("", without(slice.exact(), graph.retimed), slice.stations(), 1, slice.mostWork(), true);
     }
 
     private List<BitSet> stationsOfSlices(BitSet own, Effort effort) {

@@ -77,7 +77,7 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
         return Stream.concat(
                 read.stream()
                         .filter(part ->
-                                graph.counting.get(station) && part.stations().equals(only(station)))
+                                part.stations().equals(only(station)))
                         .map(part -> new ProgressGoal(station, cluster.line.noTransitions(), part)),
                 cluster.eventsSentBy(station).stream()
                         .map(event -> new ProgressGoal(station, event, LineCondition.constant(false))));

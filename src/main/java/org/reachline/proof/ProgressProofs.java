@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.stream.Collectors;
 import java.util.HashSet;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
@@ -36,6 +37,8 @@ import org.reachline.proof.line.Reads;
  * progress spreads along the line, and no lemma rests on itself. Thread-safe.
  */
 final class ProgressProofs {
+
+    private static final int STATIONS_OF_A_SMALL_SLICE = 4;
 
     private final ModeCluster cluster;
     private final TimeProofs time;
@@ -95,27 +98,43 @@ final class ProgressProofs {
         }
     }
 
+    /** A large slice is searched again whenever it gets a new lemma. So the small ones first show all that they can. */
     private void proveInRounds(long mostWork) {
-        List<Attempt> inOrder = List.copyOf(attempts);
+        Map<Boolean, List<Attempt>> bySmallness = attempts.stream()
+                .collect(Collectors.partitioningBy(attempt -> attempt.slice().stations().cardinality() <= STATIONS_OF_A_SMALL_SLICE));
+        Runnable small = () -> sweep(bySmallness.getOrDefault(true, List.of()), mostWork, () -> {});
+        small.run();
+        sweep(bySmallness.getOrDefault(false, List.of()), mostWork, small);
+    }
+
+    /** Goes to and fro through some attempts while any gains. */
+    private void sweep(List<Attempt> some, long mostWork, Runnable afterGain) {
         boolean gaining = true;
         for (int round = 0; gaining && round <= 2 * cluster.graph.stations.cardinality(); round++) {
             gaining = false;
-            for (Attempt attempt : round % 2 == 0 ? inOrder : inOrder.reversed()) {
-                List<ProgressLemma> given = lemmasFor(attempt.slice()).stream()
-                        .filter(lemma -> !lemma.goal().equals(attempt.goal()) && !cluster.isWholeLine(attempt.slice()))
-                        .toList();
-                if (!isTotal(lemmas.get(attempt)) && !given.equals(tried.put(attempt, given))) {
-                    Optional<ProgressLemma> found = prove(attempt, given, mostWork);
- if (found.isEmpty()) { tooLarge.add(attempt); }
- found = found.filter(lemma -> isNews(attempt, lemma));
-                    found.ifPresent(lemma -> lemmas = ImmutableMap.<Attempt, ProgressLemma>builder()
-                            .putAll(lemmas)
-                            .put(attempt, lemma)
-                            .buildKeepingLast());
-                    gaining |= found.isPresent();
+            for (Attempt attempt : round % 2 == 0 ? some : some.reversed()) {
+                if (gains(attempt, mostWork)) {
+                    gaining = true;
+                    afterGain.run();
                 }
             }
         }
+    }
+
+    private boolean gains(Attempt attempt, long mostWork) {
+        List<ProgressLemma> given = lemmasFor(attempt.slice()).stream()
+                .filter(lemma -> !lemma.goal().equals(attempt.goal()) && !cluster.isWholeLine(attempt.slice()))
+                .toList();
+        if (isTotal(lemmas.get(attempt)) || given.equals(tried.put(attempt, given))) {
+            return false;
+        }
+        Optional<ProgressLemma> found = prove(attempt, given, mostWork);
+        if (found.isEmpty()) {
+            tooLarge.add(attempt);
+        }
+        Optional<ProgressLemma> news = found.filter(lemma -> isNews(attempt, lemma));
+        news.ifPresent(lemma -> lemmas = ImmutableMap.<Attempt, ProgressLemma>builder().putAll(lemmas).put(attempt, lemma).buildKeepingLast());
+        return news.isPresent();
     }
 
     private static boolean isTotal(@Nullable ProgressLemma lemma) {

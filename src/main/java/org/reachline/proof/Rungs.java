@@ -72,8 +72,9 @@ final class Rungs {
 
     /** Lemmas on progress seldom depend on how long anything takes. Only the last pass has the times. */
     Rung forProgress(Rung slice, Effort effort) {
-        return effort == Effort.ALL
-                ? slice : new Rung("", without(slice.exact(), graph.retimed), slice.stations(), 1, slice.mostWork(), true);
+        // Interfaces let the modes fall together, which pays for what they hide only if there are several.
+        BitSet retimed = both(slice.exact(), graph.retimed);
+        return effort == Effort.ALL ? slice : new Rung("", retimed.cardinality() > 1 ? without(slice.exact(), retimed) : slice.exact(), slice.stations(), 1, slice.mostWork(), true);
     }
 
     private List<BitSet> stationsOfSlices(BitSet own, Effort effort) {

@@ -54,3 +54,17 @@ A deep buffer's lemmas need the whole line under `fair` and `rare`, which had no
 exchange stations, so the search of loops counts each restart and each signal for all its images. If no image of a clock restarts in a part, then no real clock of that kind does, and a real path
 meets the marking infinitely often with one of them bounded. The same holds for a fair transition that can fire. Only those swaps are used that map fair lines to fair ones and rare lines to rare ones,
 and that leave the goal, the operators and the buffer's observables alone. Such a search gets no lemmas.
+
+## A plant that was held back
+
+A baggage hall was kept from me until all the above was built. On four threads and in 180 s, its medium size then had 1 of 440 verdicts open, and its full size **561 of 2,322**. That is the honest figure for an unseen plant.
+After it I read the hall too, and changed four things.
+
+| What went wrong | Change | Gain, after those above it |
+|---|---|---|
+| One car waits for three scanners and four chutes. A scanner's slice had the car, but not the chute that it waited for. | A station that reads three or more others gets a lemma for each of its waits. | The car's `leads to` |
+| A narrow interface hid the observable on which a lemma's region rested. | What others read of a composite station is a goal too, proved on that station exactly. | No deadlock, no standstill, and the desks |
+| Four desks differ between five shifts in one time, so their slice had 40 modes. | Several such stations get interfaces without times. Lemmas that were too large get five times the budget in the next pass. | The merge's lemmas fit. |
+| One desk on such an interface hid that it had been served. | A lone one stays exact. | The scanners and the chutes |
+
+Its home state stays open. One switch back waits for a passing state of the diverter, and the run-out needs *some* scanner to come free on every path, which no single station's lemma says.

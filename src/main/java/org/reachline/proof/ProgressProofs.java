@@ -125,7 +125,7 @@ final class ProgressProofs {
         List<ProgressLemma> given = lemmasFor(attempt.slice()).stream()
                 .filter(lemma -> !lemma.goal().equals(attempt.goal()) && !cluster.isWholeLine(attempt.slice()))
                 .toList();
-        if (isTotal(lemmas.get(attempt)) || given.equals(tried.put(attempt, given))) {
+        if (all().stream().anyMatch(known -> settles(known, attempt)) || given.equals(tried.put(attempt, given))) {
             return false;
         }
         Optional<ProgressLemma> found = prove(attempt, given, mostWork);
@@ -137,8 +137,8 @@ final class ProgressProofs {
         return news.isPresent();
     }
 
-    private static boolean isTotal(@Nullable ProgressLemma lemma) {
-        return lemma != null && lemma.region().values().stream().allMatch(LineCondition.constant(true)::equals);
+    /** Whether a lemma holds everywhere, and so leaves an attempt with as many stations nothing to show. */
+    private static boolean settles(ProgressLemma lemma, Attempt attempt) { return lemma.goal().equals(attempt.goal()) && StationGraph.without(lemma.slice().stations(), attempt.slice().stations()).isEmpty() && lemma.region().values().stream().allMatch(LineCondition.constant(true)::equals);
     }
 
     private boolean isNews(Attempt attempt, ProgressLemma lemma) {

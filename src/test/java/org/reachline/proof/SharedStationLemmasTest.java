@@ -21,13 +21,13 @@ class SharedStationLemmasTest {
             module Car { input condition ready, room[1..%1$d]  output event took = board  output event put[c in 1..%1$d] = drop[c]
               place parked = 1, reading, bound[1..%1$d]  transition board : parked -> reading when ready
               transition read[c in 1..%1$d] : reading[1, inf] -> bound[c]  transition drop[c in 1..%1$d] : bound[c] -> parked when room[c] }
-            module Chute { input event put  output condition room = empty  place empty = 1, full, loading, stuck
+            module Chute(way) { input event put  output condition room = empty  place empty = 1, full, loading, stuck
               transition get : empty -> full on put  anytime transition handler : full -> loading
-              transition loaded : loading[LOAD, inf] -> empty  %2$s }
+              transition loaded : loading[LOAD + way, inf] -> empty  %2$s }
             mode Shift = Day, Night(LOAD = 3)
-            configuration Hall[Shift] { instance scanner : Scanner  instance car : Car  instance chute[1..%1$d] : Chute
+            configuration Hall[Shift] { instance scanner : Scanner  instance car : Car
               connect scanner.ready -> car.ready  connect car.took -> scanner.take
-              for c in 1..%1$d { connect chute[c].room -> car.room[c]  connect car.put[c] -> chute[c].put } }
+              for c in 1..%1$d { instance chute[c] : Chute(c)  connect chute[c].room -> car.room[c]  connect car.put[c] -> chute[c].put } }
             switch shift : Day <-> Night keep all restarting changed clocks
             property claim : live scanner.ctl.unload
             """;

@@ -1,26 +1,26 @@
 package org.reachline.proof;
 
-import org.reachline.model.Transition;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import static org.reachline.proof.StationGraph.only;
 import static org.reachline.proof.StationGraph.union;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.model.Transition;
 import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.ModeOfLine;
 
 /** Something that a slice with some station may have to wait for: one of some steps, or else a state of it. Immutable. */
 record ProgressGoal(int station, Fires steps, LineCondition state) {
-    
+
     private static final int MOST_COMPOSITES = 3;
 
     /** A station that reads more, as a shared transport does, gets a lemma for each of its waits. A slice then needs only the stations of one. */
@@ -52,7 +52,8 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
                     .forEach(goal -> attempts.add(
                             goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
             if (cluster.graph.withThoseReadBy(only(station)).cardinality() > MOST_READ_AT_ONCE) {
-                waitsOf(station, cluster).forEach(goal -> attempts.add(goal.on(cluster, new BitSet(), goal.stationsRead(cluster))));
+                waitsOf(station, cluster)
+                        .forEach(goal -> attempts.add(goal.on(cluster, new BitSet(), goal.stationsRead(cluster))));
             }
         });
         return attempts.stream()
@@ -76,8 +77,7 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
         }
         return Stream.concat(
                 read.stream()
-                        .filter(part ->
-                                part.stations().equals(only(station)))
+                        .filter(part -> part.stations().equals(only(station)))
                         .map(part -> new ProgressGoal(station, cluster.line.noTransitions(), part)),
                 cluster.eventsSentBy(station).stream()
                         .map(event -> new ProgressGoal(station, event, LineCondition.constant(false))));
@@ -85,16 +85,27 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
 
     /** Returns a goal for each place on which a station waits for others: that one of the transitions fires which take from there. */
     private static Stream<ProgressGoal> waitsOf(int station, ModeCluster cluster) {
-        ModeOfLine first = cluster.modes.stream().map(cluster.line::mode).filter(mode -> mode.stations().get(station)).findFirst().orElseThrow();
+        ModeOfLine first = cluster.modes.stream()
+                .map(cluster.line::mode)
+                .filter(mode -> mode.stations().get(station))
+                .findFirst()
+                .orElseThrow();
         Map<Set<Integer>, List<Fires>> byPlaces = new LinkedHashMap<>();
         for (int position : cluster.boundaries.get(station).tracked()) {
-            Transition waiting = first.net().transitions().get(first.transitionsOf().get(station).get(position));
+            Transition waiting = first.net()
+                    .transitions()
+                    .get(first.transitionsOf().get(station).get(position));
             if (waiting.fallsDue()) {
-                byPlaces.computeIfAbsent(waiting.takes().stream().map(Transition.Take::place).collect(Collectors.toSet()), _ -> new ArrayList<>())
+                byPlaces.computeIfAbsent(
+                                waiting.takes().stream()
+                                        .map(Transition.Take::place)
+                                        .collect(Collectors.toSet()),
+                                _ -> new ArrayList<>())
                         .add(cluster.line.transitionAt(station, position));
             }
         }
-        return byPlaces.values().stream().map(rivals -> new ProgressGoal(station, Fires.anyOf(rivals), LineCondition.constant(false)));
+        return byPlaces.values().stream()
+                .map(rivals -> new ProgressGoal(station, Fires.anyOf(rivals), LineCondition.constant(false)));
     }
 
     private BitSet stationsRead(ModeCluster cluster) {

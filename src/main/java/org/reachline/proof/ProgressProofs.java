@@ -1,13 +1,12 @@
 package org.reachline.proof;
 
-import java.util.stream.Collectors;
-import java.util.HashSet;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Fairness;
@@ -78,7 +78,10 @@ final class ProgressProofs {
         proveOnce(List.of(onSlices), onSlices, () -> ProgressGoal.attemptsIn(cluster, onSlices));
         if (effort != Effort.LEMMAS) {
             StationGraph.both(stations, cluster.graph.deep).stream()
-                    .forEach(buffer -> proveOnce(List.of(effort, buffer), onSlices, () -> ProgressGoal.attemptsOnTheLine(buffer, cluster, effort)));
+                    .forEach(buffer -> proveOnce(
+                            List.of(effort, buffer),
+                            onSlices,
+                            () -> ProgressGoal.attemptsOnTheLine(buffer, cluster, effort)));
         }
         return this;
     }
@@ -101,7 +104,8 @@ final class ProgressProofs {
     /** A large slice is searched again whenever it gets a new lemma. So the small ones first show all that they can. */
     private void proveInRounds(long mostWork) {
         Map<Boolean, List<Attempt>> bySmallness = attempts.stream()
-                .collect(Collectors.partitioningBy(attempt -> attempt.slice().stations().cardinality() <= STATIONS_OF_A_SMALL_SLICE));
+                .collect(Collectors.partitioningBy(
+                        attempt -> attempt.slice().stations().cardinality() <= STATIONS_OF_A_SMALL_SLICE));
         Runnable small = () -> sweep(bySmallness.getOrDefault(true, List.of()), mostWork, () -> {});
         small.run();
         sweep(bySmallness.getOrDefault(false, List.of()), mostWork, small);
@@ -133,12 +137,20 @@ final class ProgressProofs {
             tooLarge.add(attempt);
         }
         Optional<ProgressLemma> news = found.filter(lemma -> isNews(attempt, lemma));
-        news.ifPresent(lemma -> lemmas = ImmutableMap.<Attempt, ProgressLemma>builder().putAll(lemmas).put(attempt, lemma).buildKeepingLast());
+        news.ifPresent(lemma -> lemmas = ImmutableMap.<Attempt, ProgressLemma>builder()
+                .putAll(lemmas)
+                .put(attempt, lemma)
+                .buildKeepingLast());
         return news.isPresent();
     }
 
     /** Whether a lemma holds everywhere, and so leaves an attempt with as many stations nothing to show. */
-    private static boolean settles(ProgressLemma lemma, Attempt attempt) { return lemma.goal().equals(attempt.goal()) && StationGraph.without(lemma.slice().stations(), attempt.slice().stations()).isEmpty() && lemma.region().values().stream().allMatch(LineCondition.constant(true)::equals);
+    private static boolean settles(ProgressLemma lemma, Attempt attempt) {
+        return lemma.goal().equals(attempt.goal())
+                && StationGraph.without(
+                                lemma.slice().stations(), attempt.slice().stations())
+                        .isEmpty()
+                && lemma.region().values().stream().allMatch(LineCondition.constant(true)::equals);
     }
 
     private boolean isNews(Attempt attempt, ProgressLemma lemma) {
@@ -156,7 +168,8 @@ final class ProgressProofs {
         return all().stream().filter(lemma -> lemma.helps(rung)).toList();
     }
 
-    private Optional<ProgressLemma> prove(Attempt attempt, List<ProgressLemma> given, long mostWork) { Rung rung = attempt.slice().withAtLeast(mostWork);
+    private Optional<ProgressLemma> prove(Attempt attempt, List<ProgressLemma> given, long mostWork) {
+        Rung rung = attempt.slice().withAtLeast(mostWork);
         if (cluster.isTooLarge(RegionQuery.class, rung)) {
             return Optional.empty();
         }

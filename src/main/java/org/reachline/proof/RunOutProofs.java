@@ -28,7 +28,6 @@ import org.reachline.proof.line.Reads;
  * reads, given the events that have ceased. Immutable once built.
  */
 final class RunOutProofs {
-    
 
     private final ModeCluster cluster;
     private final Effort effort;
@@ -83,7 +82,9 @@ final class RunOutProofs {
                         .stream()
                         .mapToObj(StationGraph::only);
         return Stream.concat(Stream.of(new BitSet()), buffers)
-                .map(exact -> cluster.rungs.forProgress(cluster.rungs.rung("", exact, slice, 1, cluster.onSlices(effort).lemmaWork), cluster.onSlices(effort)))
+                .map(exact -> cluster.rungs.forProgress(
+                        cluster.rungs.rung("", exact, slice, 1, cluster.onSlices(effort).lemmaWork),
+                        cluster.onSlices(effort)))
                 .distinct();
     }
 

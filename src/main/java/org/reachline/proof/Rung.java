@@ -18,8 +18,8 @@ record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mos
     }
 
     Rung withAtLeast(long work) {
- return new Rung(words, exact, stations, mostZones, Math.max(mostWork, work), isTimeless);
-}
+        return new Rung(words, exact, stations, mostZones, Math.max(mostWork, work), isTimeless);
+    }
 
     Rung withZones(int most) {
         return new Rung(words, exact, stations, most, mostWork, isTimeless);

@@ -74,7 +74,15 @@ final class Rungs {
     Rung forProgress(Rung slice, Effort effort) {
         // Interfaces let the modes fall together, which pays for what they hide only if there are several.
         BitSet retimed = both(slice.exact(), graph.retimed);
-        return effort == Effort.ALL ? slice : new Rung("", retimed.cardinality() > 1 ? without(slice.exact(), retimed) : slice.exact(), slice.stations(), 1, slice.mostWork(), true);
+        return effort == Effort.ALL
+                ? slice
+                : new Rung(
+                        "",
+                        retimed.cardinality() > 1 ? without(slice.exact(), retimed) : slice.exact(),
+                        slice.stations(),
+                        1,
+                        slice.mostWork(),
+                        true);
     }
 
     private List<BitSet> stationsOfSlices(BitSet own, Effort effort) {

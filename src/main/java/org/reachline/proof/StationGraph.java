@@ -53,7 +53,16 @@ final class StationGraph {
             counting.set(station.index(), line.isCounting(station));
         });
         deep.and(counting);
-        without(stations, union(composite, counting)).stream().forEach(station -> retimed.set(station, modes.stream().map(line::mode).filter(mode -> mode.stations().get(station)).map(mode -> windowsOf(station, mode)).distinct().count() > 1));
+        without(stations, union(composite, counting)).stream()
+                .forEach(station -> retimed.set(
+                        station,
+                        modes.stream()
+                                        .map(line::mode)
+                                        .filter(mode -> mode.stations().get(station))
+                                        .map(mode -> windowsOf(station, mode))
+                                        .distinct()
+                                        .count()
+                                > 1));
         timed = modes.stream()
                 .flatMapToLong(mode -> Arrays.stream(line.mode(mode).net().clockStops()))
                 .anyMatch(stop -> stop > 0);

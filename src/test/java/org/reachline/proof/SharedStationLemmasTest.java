@@ -1,17 +1,18 @@
 package org.reachline.proof;
 
-import org.reachline.proof.line.StationLine;
-import org.reachline.decide.ModelQuestions;
-import org.reachline.decide.Board;
-import java.util.BitSet;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.decide.Board;
+import org.reachline.decide.ModelQuestions;
 import org.reachline.model.language.ModelReader;
 import org.reachline.proof.ProofComparison.Outcome;
+import org.reachline.proof.line.LineCondition;
+import org.reachline.proof.line.StationLine;
 import org.reachline.testing.Models;
 
 /** A car serves a scanner and some chutes, and waits for each of those in turn. */
@@ -40,20 +41,27 @@ class SharedStationLemmasTest {
     private static final String JAM = "anytime transition jam : loading -> stuck";
 
     @Test
-    void aStationIsProvedLiveWithoutTheManyThatItsTransportWaitsFor() {
-        Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources(HALL.formatted(6, "")))));
+    void aStationIsShownToBeServedWithoutThoseThatItsTransportWaitsFor() {
+        Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources(HALL.formatted(3, "")))));
         StationLine line = new StationLine(board.questions().model());
         ModeCluster cluster = LemmaComparison.clusterOf(board, line);
-        Map<PathGoal, BitSet> claim = Map.of(PathGoals.of(board, line).getFirst(), new BitSet());
+        BitSet scannerAndCar = StationGraph.union(StationGraph.only(0), StationGraph.only(1));
 
-        new PathProofs(cluster, claim, new TimeProofs(board, line), Effort.LEMMAS).provingOnSlices().forEach(Runnable::run);
+        List<ProgressLemma> lemmas = cluster.progressProofs(null, new TimeProofs(board, line))
+                .provedFor(new BitSet(), Effort.LEMMAS)
+                .all();
 
-        assertThat(LadderRuns.proofOf(board, "claim")).isPresent();
+        assertThat(lemmas).anySatisfy(lemma -> {
+            assertThat(lemma.goal().station()).isZero();
+            assertThat(lemma.slice().stations()).isEqualTo(scannerAndCar);
+            assertThat(lemma.region().values()).containsOnly(LineCondition.constant(true));
+        });
     }
 
     @Test
-    void itIsNotIfOneOfThoseCanJam() {
-        assertThat(new ProofComparison().outcomeOf("claim", HALL.formatted(3, JAM))).isEqualTo(Outcome.FALSE);
+    void itIsNotPassedIfOneOfThoseCanJam() {
+        assertThat(new ProofComparison().outcomeOf("claim", HALL.formatted(3, JAM)))
+                .isEqualTo(Outcome.FALSE);
     }
 
     @ParameterizedTest

@@ -104,7 +104,6 @@ public final class Boundaries {
             quiet.set(input, isQuiet(inputs.get(input)));
         }
         List<Fires> outputs = sent.stream()
-                
                 .map(event -> Boundary.partOf(event, line, owner -> owner == station.index()))
                 .filter(own -> !own.isEmpty())
                 .distinct()

@@ -158,14 +158,21 @@ public final class StationLine {
                 .orElse(0);
         return IntStream.range(0, count)
                 .mapToObj(position -> transitionAt(station, position))
-                .map(steps -> steps.onlyIn(mode -> steps.transitions().get(mode).stream().allMatch(index -> modes.get(mode).net().transitions().get(index).anytime())))
+                .map(steps -> steps.onlyIn(mode -> steps.transitions().get(mode).stream()
+                        .allMatch(index ->
+                                modes.get(mode).net().transitions().get(index).anytime())))
                 .filter(steps -> !steps.isEmpty())
                 .toList();
     }
 
     /** Returns the transition that has some position in a station's {@link ModeOfLine#transitionsOf}. */
     public Fires transitionAt(int station, int position) {
-        return new Fires(modes.stream().map(mode -> mode.transitionsOf().get(station).stream().skip(position).limit(1).toList()).toList());
+        return new Fires(modes.stream()
+                .map(mode -> mode.transitionsOf().get(station).stream()
+                        .skip(position)
+                        .limit(1)
+                        .toList())
+                .toList());
     }
 
     /** Whether a basic station holds so many tokens that an interface may be much smaller than it is. */

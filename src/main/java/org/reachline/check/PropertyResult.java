@@ -97,60 +97,22 @@ public record PropertyResult(
     }
 
     public PropertyResult withProof(String how, @Nullable BigInteger most, @Nullable BigInteger shortest) {
-        return new PropertyResult(
-                name,
-                holds,
-                value,
-                least,
-                counterexample,
-                configuration,
-                subject,
-                location,
-                message,
-                further,
-                most,
-                shortest,
-                how,
-                unit);
+        return copy(counterexample, further, most, shortest, how, unit);
     }
 
     public PropertyResult withPaths(@Nullable Counterexample path, List<PropertyResult> others) {
-        return new PropertyResult(
-                name,
-                holds,
-                value,
-                least,
-                path,
-                configuration,
-                subject,
-                location,
-                message,
-                others,
-                atMost,
-                atLeast,
-                provedBy,
-                unit);
+        return copy(path, others, atMost, atLeast, provedBy, unit);
     }
 
     public PropertyResult withUnit(@Nullable ClockUnit other) {
-        return new PropertyResult(
-                name,
-                holds,
-                value,
-                least,
-                counterexample,
-                configuration,
-                subject,
-                location,
-                message,
-                further,
-                atMost,
-                atLeast,
-                provedBy,
-                other);
+        return copy(counterexample, further, atMost, atLeast, provedBy, other);
     }
 
     private PropertyResult withFurther(List<PropertyResult> others) {
         return withPaths(counterexample, others);
+    }
+
+    private PropertyResult copy(@Nullable Counterexample path, List<PropertyResult> others, @Nullable BigInteger most, @Nullable BigInteger shortest, @Nullable String how, @Nullable ClockUnit otherUnit) {
+        return new PropertyResult(name, holds, value, least, path, configuration, subject, location, message, others, most, shortest, how, otherUnit);
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.check;
 
+import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -55,8 +56,16 @@ public sealed interface Result {
     }
 
     default Result withConstants(Map<String, Integer> values) {
-        return ResultLabels.withConstants(this, values);
+        return labelled(UnaryOperator.identity(), against(), values);
     }
+
+    /** Leaves a result that has no {@link JobWork} as it is. */
+    default Result withCost(long cpuMillis, long startedMillis) {
+        return labelled(work -> work.costing(cpuMillis, startedMillis), against(), constants());
+    }
+
+    /** Returns the same findings with other work, another comparison and other constants, as far as this kind of result has those. */
+    Result labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values);
 
     /** A result that gives a verdict on each requirement, or lists it as undecided. */
     sealed interface Judged extends Result {
@@ -76,6 +85,9 @@ public sealed interface Result {
 
         /** Returns the same result with other properties, other things undecided, and another comparison. */
         Judged with(List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison);
+
+        /** Returns a result that says what it leaves out, and lacks the configurations in which nothing is judged. */
+        Judged leavingOut(LeftOut left);
 
         /** Returns those of all configurations, and then those of the properties. */
         default List<Counterexample> counterexamples() {
@@ -136,33 +148,7 @@ public sealed interface Result {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             LeftOut leftOut)
             implements Judged {
-        public Complete(
-                String model,
-                String job,
-                BigInteger states,
-                @Nullable BigInteger edges,
-                boolean deadlock,
-                List<ConfigurationResult> configurations,
-                List<PropertyResult> properties,
-                List<Undecided> undecided,
-                List<Warning> warnings,
-                JobWork work,
-                @Nullable RevisionComparison against) {
-            this(
-                    model,
-                    job,
-                    states,
-                    edges,
-                    deadlock,
-                    configurations,
-                    properties,
-                    undecided,
-                    warnings,
-                    work,
-                    against,
-                    Map.of(),
-                    null);
-        }
+        
 
         public Complete {
             constants = Objects.requireNonNullElse(constants, Map.of());
@@ -176,61 +162,33 @@ public sealed interface Result {
         }
 
         @Override
-        public Complete with(
-                List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
-            return new Complete(
-                    model,
-                    job,
-                    states,
-                    edges,
-                    deadlock,
-                    configurations,
-                    judged,
-                    open,
-                    warnings,
-                    work,
-                    comparison,
-                    constants,
-                    leftOut);
+        public Complete with(List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
+            return copy(deadlock, configurations, judged, open, work, comparison, constants, leftOut);
+        }
+
+        @Override
+        public Complete labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+            return copy(deadlock, configurations, properties, undecided, change.apply(work), comparison, values, leftOut);
+        }
+
+        @Override
+        public Complete leavingOut(LeftOut left) {
+            List<ConfigurationResult> rows = judgedAmong(configurations, left);
+boolean stuck = rows.stream().anyMatch(ConfigurationResult::hasDeadlock);
+return copy(stuck, rows, properties, undecided, work, against, constants, left);
         }
 
         public Complete withConfigurations(List<ConfigurationResult> others) {
-            return new Complete(
-                    model,
-                    job,
-                    states,
-                    edges,
-                    deadlock,
-                    others,
-                    properties,
-                    undecided,
-                    warnings,
-                    work,
-                    against,
-                    constants,
-                    leftOut);
+            return copy(deadlock, others, properties, undecided, work, against, constants, leftOut);
         }
 
         /** Returns the same result, which says that the graph it was to keep is missing. */
         public Complete withoutGraph() {
-            return withWork(work.withoutGraph());
+            return labelled(JobWork::withoutGraph, against, constants);
         }
 
-        public Complete withWork(JobWork other) {
-            return new Complete(
-                    model,
-                    job,
-                    states,
-                    edges,
-                    deadlock,
-                    configurations,
-                    properties,
-                    undecided,
-                    warnings,
-                    other,
-                    against,
-                    constants,
-                    leftOut);
+        private Complete copy(boolean stuck, List<ConfigurationResult> rows, List<PropertyResult> judged, List<Undecided> open, JobWork spent, @Nullable RevisionComparison comparison, Map<String, Integer> values, @Nullable LeftOut left) {
+            return new Complete(model, job, states, edges, stuck, rows, judged, open, warnings, spent, comparison, values, left);
         }
     }
 
@@ -265,33 +223,7 @@ public sealed interface Result {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             LeftOut leftOut)
             implements Judged {
-        public Decided(
-                String model,
-                String job,
-                @Nullable Boolean deadlock,
-                List<DecidedConfiguration> configurations,
-                List<PropertyResult> properties,
-                List<Undecided> undecided,
-                List<Warning> warnings,
-                List<String> unjudgedWarnings,
-                JobWork work,
-                @Nullable String error,
-                @Nullable RevisionComparison against) {
-            this(
-                    model,
-                    job,
-                    deadlock,
-                    configurations,
-                    properties,
-                    undecided,
-                    warnings,
-                    unjudgedWarnings,
-                    work,
-                    error,
-                    against,
-                    Map.of(),
-                    null);
-        }
+        
 
         public Decided {
             constants = Objects.requireNonNullElse(constants, Map.of());
@@ -317,39 +249,27 @@ public sealed interface Result {
         }
 
         @Override
-        public Decided with(
-                List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
-            return new Decided(
-                    model,
-                    job,
-                    deadlock,
-                    configurations,
-                    judged,
-                    open,
-                    warnings,
-                    unjudgedWarnings,
-                    work,
-                    error,
-                    comparison,
-                    constants,
-                    leftOut);
+        public Decided with(List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
+            return copy(deadlock, configurations, judged, open, work, comparison, constants, leftOut);
+        }
+
+        @Override
+        public Decided labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+            return copy(deadlock, configurations, properties, undecided, change.apply(work), comparison, values, leftOut);
+        }
+
+        @Override
+        public Decided leavingOut(LeftOut left) {
+            List<DecidedConfiguration> rows = judgedAmong(configurations, left);
+return copy(anyDeadlock(rows), rows, properties, undecided, work, against, constants, left);
         }
 
         public Decided withConfigurations(List<DecidedConfiguration> others) {
-            return new Decided(
-                    model,
-                    job,
-                    deadlock,
-                    others,
-                    properties,
-                    undecided,
-                    warnings,
-                    unjudgedWarnings,
-                    work,
-                    error,
-                    against,
-                    constants,
-                    leftOut);
+            return copy(deadlock, others, properties, undecided, work, against, constants, leftOut);
+        }
+
+        private Decided copy(@Nullable Boolean stuck, List<DecidedConfiguration> rows, List<PropertyResult> judged, List<Undecided> open, JobWork spent, @Nullable RevisionComparison comparison, Map<String, Integer> values, @Nullable LeftOut left) {
+            return new Decided(model, job, stuck, rows, judged, open, warnings, unjudgedWarnings, spent, error, comparison, values, left);
         }
     }
 
@@ -370,17 +290,13 @@ public sealed interface Result {
             constants = Objects.requireNonNullElse(constants, Map.of());
         }
 
-        public Stopped(
-                String model,
-                String job,
-                Counterexample counterexample,
-                JobWork work,
-                @Nullable RevisionComparison against) {
-            this(model, job, counterexample, work, against, Map.of());
+        public Stopped(String model, String job, Counterexample counterexample, JobWork work) {
+            this(model, job, counterexample, work, null, Map.of());
         }
 
-        public Stopped(String model, String job, Counterexample counterexample, JobWork work) {
-            this(model, job, counterexample, work, null);
+        @Override
+        public Stopped labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+            return new Stopped(model, job, counterexample, change.apply(work), comparison, values);
         }
 
         @Override
@@ -415,6 +331,11 @@ public sealed interface Result {
 
         public Pending(String model, String job, Status status, Progress progress) {
             this(model, job, status, progress, null);
+}
+
+        @Override
+        public Pending labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+            return new Pending(model, job, status, progress, error, values);
         }
     }
 
@@ -435,18 +356,8 @@ public sealed interface Result {
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants)
             implements Result {
-        public Unanswered(
-                String model,
-                String job,
-                Status status,
-                String error,
-                List<Counterexample> counterexamples,
-                @Nullable RevisionComparison against) {
-            this(model, job, status, error, counterexamples, against, Map.of());
-        }
-
         public Unanswered(String model, String job, Status status, String error, List<Counterexample> counterexamples) {
-            this(model, job, status, error, counterexamples, null);
+            this(model, job, status, error, counterexamples, null, Map.of());
         }
 
         public Unanswered {
@@ -460,6 +371,16 @@ public sealed interface Result {
 
         public static Unanswered cancelled(String model, String job) {
             return new Unanswered(model, job, Status.CANCELLED, "the job was cancelled");
+}
+
+        @Override
+        public Unanswered labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+            return new Unanswered(model, job, status, error, counterexamples, comparison, values);
         }
+    }
+
+    private static <T extends ConfigurationVerdict> List<T> judgedAmong(List<T> rows, LeftOut left) {
+        Set<String> unjudged = Set.copyOf(left.configurations());
+        return rows.stream().filter(row -> !unjudged.contains(row.name())).toList();
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.check;
 
+import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
@@ -187,14 +188,6 @@ public record RevisionComparison(
 
     /** Returns the same result with this comparison. */
     public Result addedTo(Result result) {
-        return switch (result) {
-            case Result.Judged it -> it.with(it.properties(), it.undecided(), this);
-            case Result.Stopped it ->
-                new Result.Stopped(it.model(), it.job(), it.counterexample(), it.work(), this, it.constants());
-            case Result.Unanswered it ->
-                new Result.Unanswered(
-                        it.model(), it.job(), it.status(), it.error(), it.counterexamples(), this, it.constants());
-            case Result.Pending it -> it;
-        };
+        return result.labelled(UnaryOperator.identity(), this, result.constants());
     }
 }

@@ -12,19 +12,12 @@ public final class UndecidedResults {
     /** Returns the same result with the time locks of a configuration undecided. */
     public static Result.Complete withOpenTimeLock(Result result, String configuration) {
         Result.Complete it = (Result.Complete) result;
-        return new Result.Complete(
-                it.model(),
-                it.job(),
-                it.states(),
-                it.edges(),
-                it.deadlock(),
-                it.configurations(),
+        return it.with(
                 it.properties().stream()
                         .filter(property -> !property.name().equals("no_time_lock"))
                         .toList(),
                 List.of(new Undecided("no_time_lock", configuration, Location.NONE, "memory is short")),
-                it.warnings(),
-                it.work(),
+                
                 it.against());
     }
 }

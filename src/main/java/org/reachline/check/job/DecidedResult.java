@@ -159,9 +159,7 @@ final class DecidedResult {
                         .toList(),
                 warned,
                 unjudged.stream().map(Allowance::word).toList(),
-                label.timed(work(rows)),
-                error,
-                null);
+                label.timed(work(rows)), error, null, Map.of(), null);
     }
 
     private Work work(List<DecidedConfiguration> rows) {

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
-import org.reachline.check.ResultLabels;
+
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.VerdictLog;
@@ -87,7 +87,7 @@ public final class LocalJob implements Job {
 
     private static Result withLeftOut(Result result, ParsedModel parsed) {
         LeftOut left = parsed.findingRules().leftOut();
-        return left != null && result instanceof Result.Judged judged ? ResultLabels.leavingOut(judged, left) : result;
+        return left != null && result instanceof Result.Judged judged ? judged.leavingOut(left) : result;
     }
 
     /** What waits for the result goes on in this thread, and is not to be interrupted with the job's own work. */

@@ -114,8 +114,7 @@ final class Verdicts {
                                 undecided.stream())
                         .toList(),
                 warnings,
-                label.timed(work),
-                null);
+                label.timed(work), null, Map.of(), null);
     }
 
     private void add(Share share, List<Counterexample> found, Reuse reuse) {

@@ -72,18 +72,8 @@ final class VerdictsFirst implements TaskRunner {
         boolean decidesMore = late instanceof Result.Complete known
                 ? (early instanceof Result.Complete other && extendsVerdicts(known, other))
                 : (late instanceof Result.Unanswered && !(early instanceof Result.Unanswered));
-        return switch (early) {
-            case Result.Complete complete
-            when decidesMore -> complete.withWork(complete.work().after(elapsed));
-            case Result.Stopped stopped
-            when decidesMore ->
-                new Result.Stopped(
-                        stopped.model(),
-                        stopped.job(),
-                        stopped.counterexample(),
-                        stopped.work().after(elapsed));
-            default -> late;
-        };
+        return decidesMore && (early instanceof Result.Complete || early instanceof Result.Stopped)
+ ? early.labelled(work -> work.after(elapsed), early.against(), early.constants()) : late;
     }
 
     private static boolean extendsVerdicts(Result.Complete known, Result.Complete other) {

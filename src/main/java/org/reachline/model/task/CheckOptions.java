@@ -63,18 +63,8 @@ public record CheckOptions(
     }
 
     public CheckOptions passingOver(List<Goal> goals) {
-        return new CheckOptions(
-                reuse,
-                method,
-                spread,
-                maxStates,
-                failFast,
-                checkpointMillis,
-                timeLimitMillis,
-                keepGraph,
-                goals,
-                verdictsOnly);
-    }
+return copy(maxStates, failFast, timeLimitMillis, keepGraph, goals, verdictsOnly);
+}
 
     /** Lists what can change a task's answer or make it end early. Runs that agree in this can stand for each other. */
     public String decisive() {
@@ -83,33 +73,13 @@ public record CheckOptions(
 
     /** For the tasks that follow a job's count, whose graphs no query reads. */
     public CheckOptions forFollowUps() {
-        return new CheckOptions(
-                reuse,
-                method,
-                spread,
-                maxStates,
-                false,
-                checkpointMillis,
-                timeLimitMillis,
-                false,
-                List.of(),
-                verdictsOnly);
-    }
+return copy(maxStates, false, timeLimitMillis, false, List.of(), verdictsOnly);
+}
 
     /** For a check that must give all its findings, such as that of an old model that serves for comparison. */
     public CheckOptions withoutFailFast() {
-        return new CheckOptions(
-                reuse,
-                method,
-                spread,
-                maxStates,
-                false,
-                checkpointMillis,
-                timeLimitMillis,
-                keepGraph,
-                List.of(),
-                verdictsOnly);
-    }
+return copy(maxStates, false, timeLimitMillis, keepGraph, List.of(), verdictsOnly);
+}
 
     /** For a check by some method whose graph is to be read afterwards. */
     public CheckOptions keepingGraph(Method by) {
@@ -129,46 +99,21 @@ public record CheckOptions(
     }
 
     public CheckOptions withMaxStates(long most) {
-        return new CheckOptions(
-                reuse,
-                method,
-                spread,
-                most,
-                failFast,
-                checkpointMillis,
-                timeLimitMillis,
-                keepGraph,
-                passedOver,
-                verdictsOnly);
-    }
+return copy(most, failFast, timeLimitMillis, keepGraph, passedOver, verdictsOnly);
+}
 
     public CheckOptions withVerdictsOnly(boolean only) {
-        return new CheckOptions(
-                reuse,
-                method,
-                spread,
-                maxStates,
-                failFast,
-                checkpointMillis,
-                timeLimitMillis,
-                keepGraph,
-                passedOver,
-                only);
-    }
+return copy(maxStates, failFast, timeLimitMillis, keepGraph, passedOver, only);
+}
 
     /** Keeps a time limit that is shorter. */
     public CheckOptions within(long millis) {
-        return new CheckOptions(
-                reuse,
-                method,
-                spread,
-                maxStates,
-                failFast,
-                checkpointMillis,
-                timeLimitMillis > 0 ? Math.min(timeLimitMillis, millis) : millis,
-                keepGraph,
-                passedOver,
-                verdictsOnly);
+        long limit = timeLimitMillis > 0 ? Math.min(timeLimitMillis, millis) : millis;
+        return copy(maxStates, failFast, limit, keepGraph, passedOver, verdictsOnly);
+    }
+
+    private CheckOptions copy(long most, boolean stops, long limit, boolean keeps, List<Goal> goals, boolean only) {
+        return new CheckOptions(reuse, method, spread, most, stops, checkpointMillis, limit, keeps, goals, only);
     }
 
     /** Returns the error of a job that has reached its time limit. */

@@ -47,19 +47,12 @@ final class UndecidedOldModelTest {
     }
 
     private static Result leavingUndecided(Result.Complete whole, String name) {
-        return new Result.Complete(
-                whole.model(),
-                whole.job(),
-                whole.states(),
-                whole.edges(),
-                whole.deadlock(),
-                whole.configurations(),
+        return whole.with(
                 whole.properties().stream()
                         .filter(one -> !one.name().equals(name))
                         .toList(),
                 List.of(new Undecided(name, null, new Location("old", 1, 1), "the time limit is over")),
-                whole.warnings(),
-                whole.work(),
+                
                 null);
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import java.util.Map;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -200,8 +201,6 @@ final class SimulatedEngine implements Engine {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of(),
-                work,
-                null);
+                List.of(), work, null, Map.of(), null);
     }
 }

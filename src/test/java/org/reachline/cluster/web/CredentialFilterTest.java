@@ -133,7 +133,7 @@ class CredentialFilterTest {
     @MethodSource("words")
     void aStoredErrorOrQueryDoesNotQuoteThem(String word) throws IOException {
         jobs.submit(job(new Sources("m", Map.of("m", MODEL)).withQuery(word))).join();
-        jobs.results.put("j", new Result.Unanswered("m", "j", Status.INVALID, (" " + word).repeat(9), List.of(), null));
+        jobs.results.put("j", new Result.Unanswered("m", "j", Status.INVALID, (" " + word).repeat(9), List.of()));
 
         assertThat(List.of(
                         raw.ask("GET jobs", SECRET, ""),

@@ -72,7 +72,7 @@ class RepliesTest {
                 .mapToObj(_ -> new Counterexample.Entry(0, List.of("m.up"), null))
                 .toList();
         Counterexample found = new Counterexample(Counterexample.Kind.DEADLOCK, null, null, "A", trace, null);
-        jobs.results.put("j", new Result.Unanswered("m", "j", Status.FAILED, "too many", List.of(found), null));
+        jobs.results.put("j", new Result.Unanswered("m", "j", Status.FAILED, "too many", List.of(found)));
 
         for (int request = 0; request < 2; request++) {
             try (InputStream body = http.send(

@@ -112,7 +112,7 @@ class SlowClientsTest {
                 0, instances.stream().map(name -> name + ".up").toList(), null);
         Counterexample found = new Counterexample(
                 Counterexample.Kind.DEADLOCK, null, null, "A", Collections.nCopies(200_000, step), null);
-        jobs.results.put("j", new Result.Unanswered("m", "j", Status.FAILED, "too many", List.of(found), null));
+        jobs.results.put("j", new Result.Unanswered("m", "j", Status.FAILED, "too many", List.of(found)));
 
         for (int client = 0; client < 2; client++) {
             assertThat(RawClient.statusOn(raw.open("GET jobs/j/timeline", CREDENTIALS.secret(), 0)))

@@ -112,7 +112,27 @@ public record PropertyResult(
         return withPaths(counterexample, others);
     }
 
-    private PropertyResult copy(@Nullable Counterexample path, List<PropertyResult> others, @Nullable BigInteger most, @Nullable BigInteger shortest, @Nullable String how, @Nullable ClockUnit otherUnit) {
-        return new PropertyResult(name, holds, value, least, path, configuration, subject, location, message, others, most, shortest, how, otherUnit);
+    private PropertyResult copy(
+            @Nullable Counterexample path,
+            List<PropertyResult> others,
+            @Nullable BigInteger most,
+            @Nullable BigInteger shortest,
+            @Nullable String how,
+            @Nullable ClockUnit otherUnit) {
+        return new PropertyResult(
+                name,
+                holds,
+                value,
+                least,
+                path,
+                configuration,
+                subject,
+                location,
+                message,
+                others,
+                most,
+                shortest,
+                how,
+                otherUnit);
     }
 }

@@ -1,6 +1,5 @@
 package org.reachline.check;
 
-import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,8 @@ public sealed interface Result {
     }
 
     /** Returns the same findings with other work, another comparison and other constants, as far as this kind of result has those. */
-    Result labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values);
+    Result labelled(
+            UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values);
 
     /** A result that gives a verdict on each requirement, or lists it as undecided. */
     sealed interface Judged extends Result {
@@ -148,7 +149,6 @@ public sealed interface Result {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             LeftOut leftOut)
             implements Judged {
-        
 
         public Complete {
             constants = Objects.requireNonNullElse(constants, Map.of());
@@ -162,20 +162,23 @@ public sealed interface Result {
         }
 
         @Override
-        public Complete with(List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
+        public Complete with(
+                List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
             return copy(deadlock, configurations, judged, open, work, comparison, constants, leftOut);
         }
 
         @Override
-        public Complete labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
-            return copy(deadlock, configurations, properties, undecided, change.apply(work), comparison, values, leftOut);
+        public Complete labelled(
+                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+            return copy(
+                    deadlock, configurations, properties, undecided, change.apply(work), comparison, values, leftOut);
         }
 
         @Override
         public Complete leavingOut(LeftOut left) {
             List<ConfigurationResult> rows = judgedAmong(configurations, left);
-boolean stuck = rows.stream().anyMatch(ConfigurationResult::hasDeadlock);
-return copy(stuck, rows, properties, undecided, work, against, constants, left);
+            boolean stuck = rows.stream().anyMatch(ConfigurationResult::hasDeadlock);
+            return copy(stuck, rows, properties, undecided, work, against, constants, left);
         }
 
         public Complete withConfigurations(List<ConfigurationResult> others) {
@@ -187,8 +190,17 @@ return copy(stuck, rows, properties, undecided, work, against, constants, left);
             return labelled(JobWork::withoutGraph, against, constants);
         }
 
-        private Complete copy(boolean stuck, List<ConfigurationResult> rows, List<PropertyResult> judged, List<Undecided> open, JobWork spent, @Nullable RevisionComparison comparison, Map<String, Integer> values, @Nullable LeftOut left) {
-            return new Complete(model, job, states, edges, stuck, rows, judged, open, warnings, spent, comparison, values, left);
+        private Complete copy(
+                boolean stuck,
+                List<ConfigurationResult> rows,
+                List<PropertyResult> judged,
+                List<Undecided> open,
+                JobWork spent,
+                @Nullable RevisionComparison comparison,
+                Map<String, Integer> values,
+                @Nullable LeftOut left) {
+            return new Complete(
+                    model, job, states, edges, stuck, rows, judged, open, warnings, spent, comparison, values, left);
         }
     }
 
@@ -223,7 +235,6 @@ return copy(stuck, rows, properties, undecided, work, against, constants, left);
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             LeftOut leftOut)
             implements Judged {
-        
 
         public Decided {
             constants = Objects.requireNonNullElse(constants, Map.of());
@@ -249,27 +260,51 @@ return copy(stuck, rows, properties, undecided, work, against, constants, left);
         }
 
         @Override
-        public Decided with(List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
+        public Decided with(
+                List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
             return copy(deadlock, configurations, judged, open, work, comparison, constants, leftOut);
         }
 
         @Override
-        public Decided labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
-            return copy(deadlock, configurations, properties, undecided, change.apply(work), comparison, values, leftOut);
+        public Decided labelled(
+                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+            return copy(
+                    deadlock, configurations, properties, undecided, change.apply(work), comparison, values, leftOut);
         }
 
         @Override
         public Decided leavingOut(LeftOut left) {
             List<DecidedConfiguration> rows = judgedAmong(configurations, left);
-return copy(anyDeadlock(rows), rows, properties, undecided, work, against, constants, left);
+            return copy(anyDeadlock(rows), rows, properties, undecided, work, against, constants, left);
         }
 
         public Decided withConfigurations(List<DecidedConfiguration> others) {
             return copy(deadlock, others, properties, undecided, work, against, constants, leftOut);
         }
 
-        private Decided copy(@Nullable Boolean stuck, List<DecidedConfiguration> rows, List<PropertyResult> judged, List<Undecided> open, JobWork spent, @Nullable RevisionComparison comparison, Map<String, Integer> values, @Nullable LeftOut left) {
-            return new Decided(model, job, stuck, rows, judged, open, warnings, unjudgedWarnings, spent, error, comparison, values, left);
+        private Decided copy(
+                @Nullable Boolean stuck,
+                List<DecidedConfiguration> rows,
+                List<PropertyResult> judged,
+                List<Undecided> open,
+                JobWork spent,
+                @Nullable RevisionComparison comparison,
+                Map<String, Integer> values,
+                @Nullable LeftOut left) {
+            return new Decided(
+                    model,
+                    job,
+                    stuck,
+                    rows,
+                    judged,
+                    open,
+                    warnings,
+                    unjudgedWarnings,
+                    spent,
+                    error,
+                    comparison,
+                    values,
+                    left);
         }
     }
 
@@ -295,7 +330,8 @@ return copy(anyDeadlock(rows), rows, properties, undecided, work, against, const
         }
 
         @Override
-        public Stopped labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+        public Stopped labelled(
+                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
             return new Stopped(model, job, counterexample, change.apply(work), comparison, values);
         }
 
@@ -331,10 +367,11 @@ return copy(anyDeadlock(rows), rows, properties, undecided, work, against, const
 
         public Pending(String model, String job, Status status, Progress progress) {
             this(model, job, status, progress, null);
-}
+        }
 
         @Override
-        public Pending labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+        public Pending labelled(
+                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
             return new Pending(model, job, status, progress, error, values);
         }
     }
@@ -371,10 +408,11 @@ return copy(anyDeadlock(rows), rows, properties, undecided, work, against, const
 
         public static Unanswered cancelled(String model, String job) {
             return new Unanswered(model, job, Status.CANCELLED, "the job was cancelled");
-}
+        }
 
         @Override
-        public Unanswered labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+        public Unanswered labelled(
+                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
             return new Unanswered(model, job, status, error, counterexamples, comparison, values);
         }
     }

@@ -1,6 +1,5 @@
 package org.reachline.check;
 
-import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
@@ -12,6 +11,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;
@@ -80,11 +80,7 @@ public record RevisionComparison(
             @Nullable String configuration,
             BigInteger from,
             @Nullable BigInteger to,
-            @Nullable ClockUnit unit) {
-        public Growth(String name, @Nullable String configuration, BigInteger from, @Nullable BigInteger to) {
-            this(name, configuration, from, to, null);
-        }
-    }
+            @Nullable ClockUnit unit) {}
 
     /** One name of {@code --accept}, with the changes that it has accepted, in words. There may be none. */
     public record Acceptance(String name, List<String> changes) {}

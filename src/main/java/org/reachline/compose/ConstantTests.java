@@ -23,15 +23,9 @@ final class ConstantTests {
     static Task decided(Task task) {
         Model model = task.model();
         List<BitSet> changing = changingPlaces(model);
-        List<Configuration> configurations = IntStream.range(0, changing.size())
+        return task.withConfigurations(IntStream.range(0, changing.size())
                 .mapToObj(index -> decided(model.configurations().get(index), changing.get(index)))
-                .toList();
-        return new Task(
-                new Model(configurations, model.switches(), model.rules(), model.initial()),
-                task.entries(),
-                task.seeksStandstill(),
-                task.seeksTimeLock(),
-                task.claims());
+                .toList());
     }
 
     /** Returns each configuration's places that a transition touches, or to which a switch may carry other tokens. */

@@ -11,14 +11,19 @@ public final class PlacesAndSteps {
     }
 
     public static Stream<String> of(Claim claim, Model model, int configuration) {
-        Configuration net = model.configurations().get(configuration);
         Stream<StateFormula> formulas = switch (claim) {
             case Claim.Holds holds -> Stream.of(holds.formula());
             case Claim.LeadsTo leads -> Stream.of(leads.trigger(), leads.response());
             case Claim.Count count -> Stream.of(count.formula());
             case Claim.Free _, Claim.Bound _ -> Stream.of();
         };
-        return formulas.flatMap(StateFormula::parts).flatMap(part -> switch (part) {
+        return of(formulas.flatMap(StateFormula::parts), model, configuration);
+    }
+
+    /** Returns those that some parts of formulas name themselves. */
+    public static Stream<String> of(Stream<StateFormula> parts, Model model, int configuration) {
+        Configuration net = model.configurations().get(configuration);
+        return parts.flatMap(part -> switch (part) {
             case StateFormula.Marking marking ->
                 marking.formulas()
                         .get(configuration)

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.platform.memory.JobBudget;
@@ -138,6 +139,16 @@ public sealed interface StateFormula {
 
     /** An edge from the state fires one of some transitions, which are listed for each configuration. */
     record Fires(List<List<Integer>> transitions) implements StateFormula {
+        /** Returns the transitions of a model that pass a test. */
+        public static Fires where(Model model, Predicate<Transition> test) {
+            return new Fires(model.configurations().stream()
+                    .map(net -> IntStream.range(0, net.transitions().size())
+                            .filter(index -> test.test(net.transitions().get(index)))
+                            .boxed()
+                            .toList())
+                    .toList());
+        }
+
         /** Takes at least one. */
         public static Fires anyOf(List<Fires> some) {
             return new Fires(IntStream.range(0, some.getFirst().transitions.size())

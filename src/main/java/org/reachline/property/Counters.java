@@ -93,10 +93,8 @@ final class Counters {
                 .toList();
         return new Counter(
                 steps((_, transition) -> MoveFilter.isDelayed(transition)),
-                steps((configuration, transition) -> Stream.concat(
-                                transition.takes().stream().map(Transition.Take::place),
-                                transition.puts().stream().map(Transition.Put::place))
-                        .anyMatch(places.get(configuration)::contains)),
+                steps((configuration, transition) ->
+                        transition.touchedPlaces().anyMatch(places.get(configuration)::contains)),
                 switches(change -> resets(change, family) || setsClockBack(change, family)),
                 new SetOperation.Running(places));
     }

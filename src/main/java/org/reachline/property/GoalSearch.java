@@ -12,6 +12,7 @@ import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
+import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.model.task.Goal;
@@ -137,12 +138,8 @@ public final class GoalSearch {
 
     /** Returns the states from which some path fires a transition that falls due, within the task or outside. */
     private int moving(SetAlgebra algebra) {
-        List<List<Integer>> fallingDue = model.configurations().stream()
-                .map(net -> IntStream.range(0, net.transitions().size())
-                        .filter(transition -> net.transitions().get(transition).fallsDue())
-                        .boxed()
-                        .toList())
-                .toList();
+        List<List<Integer>> fallingDue =
+                Fires.where(model, Transition::fallsDue).transitions();
         int atOnce = algebra.union(
                 algebra.of(new SetOperation.Fires(fallingDue)), opening(algebra, Switch::leadsToMovement));
         return algebra.somePath(ReachableSets.ALL, atOnce, MoveFilter.ALL);

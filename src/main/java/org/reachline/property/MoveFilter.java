@@ -69,12 +69,7 @@ public record MoveFilter(
 
     /** Takes no step with a transition that a test accepts. */
     public MoveFilter avoiding(Model model, Predicate<Transition> unwanted) {
-        return avoiding(new Fires(model.configurations().stream()
-                .map(net -> IntStream.range(0, net.transitions().size())
-                        .filter(index -> unwanted.test(net.transitions().get(index)))
-                        .boxed()
-                        .toList())
-                .toList()));
+        return avoiding(Fires.where(model, unwanted));
     }
 
     public MoveFilter firing(Fires wanted) {

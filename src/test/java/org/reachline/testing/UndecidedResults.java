@@ -17,7 +17,6 @@ public final class UndecidedResults {
                         .filter(property -> !property.name().equals("no_time_lock"))
                         .toList(),
                 List.of(new Undecided("no_time_lock", configuration, Location.NONE, "memory is short")),
-                
                 it.against());
     }
 }

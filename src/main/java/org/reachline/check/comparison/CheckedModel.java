@@ -6,8 +6,6 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Streams;
-import com.google.common.graph.Traverser;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +21,7 @@ import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
+import org.reachline.model.InstancePaths;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.language.ModelReader;
@@ -90,11 +89,7 @@ final class CheckedModel {
     }
 
     Set<String> usedModules() {
-        return nets().stream()
-                .flatMap(net ->
-                        Streams.stream(Traverser.forTree(Instance::children).breadthFirst(net.instances())))
-                .map(Instance::module)
-                .collect(Collectors.toSet());
+        return nets().stream().flatMap(InstancePaths::in).map(Instance::module).collect(Collectors.toSet());
     }
 
     boolean has(String configuration) {
@@ -147,8 +142,12 @@ final class CheckedModel {
 
     /** Returns the model without those of its own properties that its check could not decide, since no further one could. */
     ParsedModel decidedPart() {
-        Set<String> undecided = result instanceof Result.Judged judged ? Set.copyOf(judged.undecidedNames()) : Set.of();
+        Set<String> undecided = Set.copyOf(undecidedNames());
         return parsed.withProperties(property -> !undecided.contains(property.title()));
+    }
+
+    List<String> undecidedNames() {
+        return result instanceof Result.Judged judged ? judged.undecidedNames() : List.of();
     }
 
     List<Warning> warnings() {

@@ -130,7 +130,7 @@ public final class RevisionComparer {
                 none,
                 revised.warnings(),
                 none,
-                undecided(),
+                revised.undecidedNames(),
                 none,
                 List.of(),
                 List.of(),
@@ -173,7 +173,9 @@ public final class RevisionComparer {
         Set<Finding> shared = Sets.difference(now, fresh);
         Set<Finding> lineChanged = same ? Set.of() : FindingLines.changed(shared, old, revised);
         List<Warning> newWarnings = newWarnings(old, same);
-        boolean mayPass = revised.isJudged() && fresh.isEmpty() && undecided().isEmpty();
+        boolean mayPass = revised.isJudged()
+                && fresh.isEmpty()
+                && revised.undecidedNames().isEmpty();
         CompletableFuture<List<Loss>> easings =
                 mayPass && !same ? easings(old, further) : CompletableFuture.completedFuture(List.of());
         return easings.thenApply(eased -> {
@@ -192,7 +194,7 @@ public final class RevisionComparer {
                     names(Sets.union(unsought, lineChanged)),
                     newWarnings,
                     Loss.lines(acceptances.remaining()),
-                    undecided(),
+                    revised.undecidedNames(),
                     names(lineChanged),
                     same || !Objects.equals(old.model().unit(), revised.model().unit())
                             ? List.of()
@@ -231,10 +233,7 @@ public final class RevisionComparer {
 
     /** A value that is left out has no bound, unless the property now asks something else or the states were not counted. */
     private List<RevisionComparison.Growth> grown(CheckedModel old, Set<Finding> unasked) {
-        if (old.model().unit() != null
-                && !old.model().unit().equals(revised.model().unit())) {
-            return List.of();
-        }
+
         Map<String, BigInteger> earlier = new HashMap<>();
         for (PropertyResult property : old.properties()) {
             if (property.value() != null) {
@@ -294,10 +293,6 @@ public final class RevisionComparer {
                     .flatMap(warning -> warning.subjects().stream().map(subject -> new Warned(warning.kind(), subject)))
                     .collect(Collectors.toSet());
         }
-    }
-
-    private List<String> undecided() {
-        return revised.result instanceof Result.Judged judged ? judged.undecidedNames() : List.of();
     }
 
     /**

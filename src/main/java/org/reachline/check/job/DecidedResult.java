@@ -159,7 +159,11 @@ final class DecidedResult {
                         .toList(),
                 warned,
                 unjudged.stream().map(Allowance::word).toList(),
-                label.timed(work(rows)), error, null, Map.of(), null);
+                label.timed(work(rows)),
+                error,
+                null,
+                Map.of(),
+                null);
     }
 
     private Work work(List<DecidedConfiguration> rows) {

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
-
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.VerdictLog;

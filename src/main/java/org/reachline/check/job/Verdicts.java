@@ -114,7 +114,10 @@ final class Verdicts {
                                 undecided.stream())
                         .toList(),
                 warnings,
-                label.timed(work), null, Map.of(), null);
+                label.timed(work),
+                null,
+                Map.of(),
+                null);
     }
 
     private void add(Share share, List<Counterexample> found, Reuse reuse) {

@@ -73,7 +73,8 @@ final class VerdictsFirst implements TaskRunner {
                 ? (early instanceof Result.Complete other && extendsVerdicts(known, other))
                 : (late instanceof Result.Unanswered && !(early instanceof Result.Unanswered));
         return decidesMore && (early instanceof Result.Complete || early instanceof Result.Stopped)
- ? early.labelled(work -> work.after(elapsed), early.against(), early.constants()) : late;
+                ? early.labelled(work -> work.after(elapsed), early.against(), early.constants())
+                : late;
     }
 
     private static boolean extendsVerdicts(Result.Complete known, Result.Complete other) {

@@ -101,15 +101,8 @@ final class MarkingSets implements ReachableSets {
         }
         List<Configuration> nets = configurations()
                 .mapToObj(index -> {
-                    Configuration net = model.configurations().get(index);
                     Invariant outside = new Invariant("goal", new Formula.Not(formula(goal, index)), Location.NONE);
-                    return new Configuration(
-                            net.name(),
-                            net.places(),
-                            net.transitions(),
-                            List.of(outside),
-                            net.instances(),
-                            net.location());
+                    return model.configurations().get(index).withInvariants(List.of(outside));
                 })
                 .toList();
         Task seeking = new Task(new Model(nets, model.switches(), model.rules(), model.initial()), task.entries());

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.reachline.model.Claim;
+import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.canonical.CanonicalNumbering;
 import org.reachline.model.canonical.CanonicalTask;
@@ -61,17 +62,8 @@ record VerdictKey(byte[] question, UnaryOperator<Verdict> toStore, UnaryOperator
      */
     static VerdictKey reordered(Task task, TaskDynamics dynamics, Claim claim) {
 
-        Model model = task.model();
-        CanonicalTask alone = CanonicalTask.of(new Task(
-                new Model(
-                        Lists.transform(model.configurations(), TaskDynamics::withoutInvariants),
-                        model.switches(),
-                        model.rules(),
-                        model.initial()),
-                task.entries(),
-                task.seeksStandstill(),
-                task.seeksTimeLock(),
-                List.of(withoutBounds(claim))));
+        List<Configuration> nets = Lists.transform(task.model().configurations(), TaskDynamics::withoutInvariants);
+        CanonicalTask alone = CanonicalTask.of(task.withConfigurations(nets).withClaims(List.of(withoutBounds(claim))));
         Task ordered = CanonicalTask.decode(alone.bytes());
         TaskDynamics same = TaskDynamics.of(ordered);
         return Arrays.equals(same.bytes(), dynamics.bytes())

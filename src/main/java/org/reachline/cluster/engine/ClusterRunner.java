@@ -16,7 +16,6 @@ import java.util.function.Function;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
 import org.reachline.check.Result;
-
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.VerdictLog;
@@ -110,12 +109,12 @@ public final class ClusterRunner implements TaskRunner {
     /** Returns the job's result with its start and its processor time. */
     public Result withCost(Result result) {
         JobCost cost = costOf(result);
-        return result.withCost( cost.cpuMillis(), cost.startedMillis());
+        return result.withCost(cost.cpuMillis(), cost.startedMillis());
     }
 
     JobEnding endingOf(Result result) {
         JobCost cost = costOf(result);
-        return JobEnding.of(result.withCost( cost.cpuMillis(), cost.startedMillis()), cost);
+        return JobEnding.of(result.withCost(cost.cpuMillis(), cost.startedMillis()), cost);
     }
 
     private JobCost costOf(Result result) {

@@ -27,7 +27,6 @@ public final class TimeSaturation {
 
     /** Hears of the sets on the way. Each of their vectors has a path from the first set that stays within them. */
     public interface Milestones {
-        Milestones NONE = new Milestones() {};
 
         default boolean isDue() {
             return false;

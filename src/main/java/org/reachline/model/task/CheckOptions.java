@@ -63,8 +63,8 @@ public record CheckOptions(
     }
 
     public CheckOptions passingOver(List<Goal> goals) {
-return copy(maxStates, failFast, timeLimitMillis, keepGraph, goals, verdictsOnly);
-}
+        return copy(maxStates, failFast, timeLimitMillis, keepGraph, goals, verdictsOnly);
+    }
 
     /** Lists what can change a task's answer or make it end early. Runs that agree in this can stand for each other. */
     public String decisive() {
@@ -73,13 +73,13 @@ return copy(maxStates, failFast, timeLimitMillis, keepGraph, goals, verdictsOnly
 
     /** For the tasks that follow a job's count, whose graphs no query reads. */
     public CheckOptions forFollowUps() {
-return copy(maxStates, false, timeLimitMillis, false, List.of(), verdictsOnly);
-}
+        return copy(maxStates, false, timeLimitMillis, false, List.of(), verdictsOnly);
+    }
 
     /** For a check that must give all its findings, such as that of an old model that serves for comparison. */
     public CheckOptions withoutFailFast() {
-return copy(maxStates, false, timeLimitMillis, keepGraph, List.of(), verdictsOnly);
-}
+        return copy(maxStates, false, timeLimitMillis, keepGraph, List.of(), verdictsOnly);
+    }
 
     /** For a check by some method whose graph is to be read afterwards. */
     public CheckOptions keepingGraph(Method by) {
@@ -99,12 +99,12 @@ return copy(maxStates, false, timeLimitMillis, keepGraph, List.of(), verdictsOnl
     }
 
     public CheckOptions withMaxStates(long most) {
-return copy(most, failFast, timeLimitMillis, keepGraph, passedOver, verdictsOnly);
-}
+        return copy(most, failFast, timeLimitMillis, keepGraph, passedOver, verdictsOnly);
+    }
 
     public CheckOptions withVerdictsOnly(boolean only) {
-return copy(maxStates, failFast, timeLimitMillis, keepGraph, passedOver, only);
-}
+        return copy(maxStates, failFast, timeLimitMillis, keepGraph, passedOver, only);
+    }
 
     /** Keeps a time limit that is shorter. */
     public CheckOptions within(long millis) {

@@ -2,6 +2,7 @@ package org.reachline.model.task;
 
 import java.util.List;
 import org.reachline.model.Claim;
+import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 
 /**
@@ -34,6 +35,12 @@ public record Task(
 
     public Task withClaims(List<Claim> others) {
         return new Task(model, entries, seeksStandstill, seeksTimeLock, others);
+    }
+
+    /** Returns the same task on other nets, with the same switches. Its model has no unit. */
+    public Task withConfigurations(List<Configuration> nets) {
+        Model other = new Model(nets, model.switches(), model.rules(), model.initial());
+        return new Task(other, entries, seeksStandstill, seeksTimeLock, claims);
     }
 
     /** Returns the task that covers a whole model. */

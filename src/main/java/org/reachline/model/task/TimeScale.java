@@ -39,17 +39,12 @@ public record TimeScale(long unit) {
         if (unit == 1) {
             return task;
         }
-        Model model = task.model();
-        List<Configuration> configurations = model.configurations().stream()
+        List<Configuration> configurations = task.model().configurations().stream()
                 .map(net -> net.withTransitions(
                         net.transitions().stream().map(this::shrink).toList()))
                 .toList();
-        return new Task(
-                new Model(configurations, model.switches(), model.rules(), model.initial()),
-                task.entries(),
-                task.seeksStandstill(),
-                task.seeksTimeLock(),
-                task.claims().stream().map(this::shrink).toList());
+        return task.withConfigurations(configurations)
+                .withClaims(task.claims().stream().map(this::shrink).toList());
     }
 
     /** Turns a witness of the shrunk task into one of the task. */

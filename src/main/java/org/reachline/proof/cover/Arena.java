@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -114,12 +113,6 @@ final class Arena {
     boolean isTaken(int edge) {
         int target = graph.knownTarget(edge);
         return target != CoverGraph.UNKNOWN && reached.get(target);
-    }
-
-    void forEachSource(int marking, IntConsumer action) {
-        for (int index = firstSource[marking]; index < firstSource[marking + 1]; index++) {
-            action.accept(sources[index]);
-        }
     }
 
     /** Gives each source with what a member of an orbit is there. */

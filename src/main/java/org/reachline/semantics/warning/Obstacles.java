@@ -29,10 +29,7 @@ record Obstacles(
         }
         List<Transition> nearest = nearest(instance);
         if (nearest.isEmpty()) {
-            List<String> marked = instance.places().stream()
-                    .filter(place -> state.marking()[place] > 0)
-                    .map(this::name)
-                    .toList();
+            List<String> marked = markedIn(instance);
             return List.of(
                     marked.isEmpty() ? "it holds no tokens" : "no transition takes from " + Phrases.list(marked, "or"));
         }
@@ -44,12 +41,16 @@ record Obstacles(
         return reasons;
     }
 
-    /** The transitions of function blocks are cases of reactions, so their states tell more. */
-    private String ofController(Instance instance) {
-        List<String> marked = instance.places().stream()
+    private List<String> markedIn(Instance instance) {
+        return instance.places().stream()
                 .filter(place -> state.marking()[place] > 0)
                 .map(this::name)
                 .toList();
+    }
+
+    /** The transitions of function blocks are cases of reactions, so their states tell more. */
+    private String ofController(Instance instance) {
+        List<String> marked = markedIn(instance);
         List<String> faults = marked.stream().filter(ReactionNames::isFault).toList();
         List<String> states = marked.stream().filter(ReactionNames::isEccState).toList();
         return faults.isEmpty()

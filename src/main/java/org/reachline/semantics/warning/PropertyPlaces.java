@@ -6,8 +6,8 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
-import org.reachline.model.Configuration;
 import org.reachline.model.Model;
+import org.reachline.model.PlacesAndSteps;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 
@@ -32,19 +32,6 @@ public final class PropertyPlaces {
 
     /** Returns their names, sorted. */
     public Set<String> in(int configuration) {
-        Configuration net = model.configurations().get(configuration);
-        return parts.stream()
-                .flatMap(part -> switch (part) {
-                    case StateFormula.Marking marking ->
-                        marking.formulas()
-                                .get(configuration)
-                                .places()
-                                .map(place -> net.places().get(place).name());
-                    case StateFormula.Fires steps ->
-                        steps.transitions().get(configuration).stream()
-                                .map(index -> net.transitions().get(index).name());
-                    default -> Stream.<String>empty();
-                })
-                .collect(Collectors.toCollection(TreeSet::new));
+        return PlacesAndSteps.of(parts.stream(), model, configuration).collect(Collectors.toCollection(TreeSet::new));
     }
 }

@@ -2,8 +2,8 @@ package org.reachline.check.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -111,6 +111,18 @@ final class DecidedResultsTest extends WithGate {
                         null))
                 .toList();
         return new Result.Decided(
-                "model", "job", false, rows, bounded, List.of(), List.of(), unjudged, whole.work(), null, null, Map.of(), null);
+                "model",
+                "job",
+                false,
+                rows,
+                bounded,
+                List.of(),
+                List.of(),
+                unjudged,
+                whole.work(),
+                null,
+                null,
+                Map.of(),
+                null);
     }
 }

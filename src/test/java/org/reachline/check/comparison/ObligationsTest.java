@@ -265,7 +265,7 @@ final class ObligationsTest extends WithGate {
         String both = first + "configuration B { instance press : Press(5) } switch go : A -> B";
 
         assertThat(against(both.formatted(1), both.formatted(3)).grown())
-                .containsExactly(new Growth("press.quick", "A", BigInteger.ONE, BigInteger.valueOf(3)));
+                .containsExactly(new Growth("press.quick", "A", BigInteger.ONE, BigInteger.valueOf(3), null));
         assertThat(against(first.formatted(1), both.formatted(1)).grown()).isEmpty();
     }
 
@@ -276,7 +276,7 @@ final class ObligationsTest extends WithGate {
 
         assertThat(against(text.formatted(""), text.formatted("anytime transition slip : busy[2, 2] -> busy"))
                         .grown())
-                .containsExactly(new Growth("ends", null, BigInteger.TWO, null));
+                .containsExactly(new Growth("ends", null, BigInteger.TWO, null, null));
     }
 
     @Test

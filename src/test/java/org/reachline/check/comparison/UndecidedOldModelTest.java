@@ -52,7 +52,6 @@ final class UndecidedOldModelTest {
                         .filter(one -> !one.name().equals(name))
                         .toList(),
                 List.of(new Undecided(name, null, new Location("old", 1, 1), "the time limit is over")),
-                
                 null);
     }
 }

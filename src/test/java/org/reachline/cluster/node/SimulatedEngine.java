@@ -1,11 +1,11 @@
 package org.reachline.cluster.node;
 
-import java.util.Map;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.JobWork;
@@ -201,6 +201,10 @@ final class SimulatedEngine implements Engine {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of(), work, null, Map.of(), null);
+                List.of(),
+                work,
+                null,
+                Map.of(),
+                null);
     }
 }

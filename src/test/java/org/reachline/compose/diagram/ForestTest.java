@@ -47,7 +47,7 @@ class ForestTest {
                     int start = randomSet(1);
                     int known = expected.get();
                     expected.set(iterate(forest.union(known, start), byLevel, tick));
-                    int reached = new TimeSaturation(forest, steps, TimeSaturation.Milestones.NONE)
+                    int reached = new TimeSaturation(forest, steps, new TimeSaturation.Milestones() {})
                             .close(forest.union(known, steps.close(start)), known, tick);
                     assertThat(reached).as("round %d", round).isEqualTo(expected.get());
                 }

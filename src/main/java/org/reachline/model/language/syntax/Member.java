@@ -29,13 +29,21 @@ public sealed interface Member {
         default Signal signal() {
             return this instanceof EventOutput ? Signal.EVENT : Signal.CONDITION;
         }
+
+        /** Returns the names that its definition reads. */
+        List<Reference> sources();
     }
 
     /** Occurs when any of its sources does. */
     record EventOutput(Name name, List<Reference> sources) implements Output {}
 
     /** Has the value of its condition. */
-    record ConditionOutput(Name name, Condition value) implements Output {}
+    record ConditionOutput(Name name, Condition value) implements Output {
+        @Override
+        public List<Reference> sources() {
+            return value.tests().map(Test::subject).toList();
+        }
+    }
 
     /** A place with its initial tokens. */
     record Place(Name name, Operand tokens) implements Named {}

@@ -117,15 +117,11 @@ final class BlockDiagram {
     /** Outputs have a namespace of their own. */
     private void addOutput(Member.Output output) {
         String id = "output " + output.name().text();
-        List<Reference> sources = switch (output) {
-            case Member.EventOutput event -> event.sources();
-            case Member.ConditionOutput condition ->
-                condition.value().tests().map(Member.Test::subject).toList();
-        };
+
         String definition =
                 output instanceof Member.ConditionOutput condition ? "= " + text.condition(condition.value()) : "";
         nodes.add(new Diagram.Node(id, Diagram.Shape.PORT, List.of(output.name().text(), definition)));
-        sources.forEach(source -> addSignal(source, id, output.signal(), ""));
+        output.sources().forEach(source -> addSignal(source, id, output.signal(), ""));
     }
 
     private void addSignal(Reference source, String target, Member.Signal signal, String input) {

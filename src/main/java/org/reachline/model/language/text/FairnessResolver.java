@@ -120,10 +120,7 @@ final class FairnessResolver {
         }
         List<StateFormula> ways = new ArrayList<>(List.of(StateFormula.in(configurations, waived), HAS_PATH));
         if (progressing) {
-            Fires anyStep = new Fires(model.configurations().stream()
-                    .map(net ->
-                            IntStream.range(0, net.transitions().size()).boxed().toList())
-                    .toList());
+            Fires anyStep = Fires.where(model, _ -> true);
             ways.add(StateFormula.existsFinally(StateFormula.allGlobally(StateFormula.not(anyStep))));
         }
         return new Claim.Holds(

@@ -167,12 +167,9 @@ final class Signals {
 
     private void define(InstanceScope scope) {
         for (Member.Output output : scope.block.outputs.values()) {
-            List<Reference> sources = switch (output) {
-                case Member.EventOutput event -> event.sources();
-                case Member.ConditionOutput condition ->
-                    condition.value().tests().map(Member.Test::subject).toList();
-            };
-            definitions.put(new Port(scope, output.name().text(), false), new Definition(scope, output, sources));
+
+            definitions.put(
+                    new Port(scope, output.name().text(), false), new Definition(scope, output, output.sources()));
         }
         for (InstanceScope child : scope.children) {
             for (Member.Input input : child.block.inputs.values()) {

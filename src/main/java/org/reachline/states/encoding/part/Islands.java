@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.reachline.model.Instance;
 import org.reachline.model.Transition;
 import org.reachline.semantics.step.IndexedNet;
@@ -28,9 +27,8 @@ final class Islands {
             Transition transition = net.transition(index);
             Island joined = new Island();
             joined.transitions.add(index);
-            Stream.concat(
-                            transition.takes().stream().map(Transition.Take::place),
-                            transition.puts().stream().map(Transition.Put::place))
+            transition
+                    .touchedPlaces()
                     .forEach(place -> joined.absorb(requireNonNull(islandOfPlace.get(place)), islandOfPlace));
             islands.add(joined);
         }

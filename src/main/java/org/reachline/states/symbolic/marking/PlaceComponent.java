@@ -67,7 +67,8 @@ record PlaceComponent(Map<Integer, int[]> places, LocalStates states) {
             int configuration = index;
             for (Transition transition : nets.get(configuration).configuration().transitions()) {
                 int home = MarkingCodec.homeOf(transition);
-                PlaceOrder.changed(transition)
+                transition
+                        .touchedPlaces()
                         .forEach(place -> connected.join(
                                 order.classOf(configuration, home), order.classOf(configuration, place)));
             }

@@ -157,9 +157,9 @@ public final class PlaceOrder {
             for (Transition transition : net.configuration().transitions()) {
                 IntStream driven = transition.triggers().stream()
                         .flatMap(List::stream)
-                        .flatMapToInt(driver -> changed(net.transition(driver)));
+                        .flatMapToInt(driver -> net.transition(driver).touchedPlaces());
                 IntStream tested = transition.testedPlaces();
-                int[] group = IntStream.concat(changed(transition), IntStream.concat(driven, tested))
+                int[] group = IntStream.concat(transition.touchedPlaces(), IntStream.concat(driven, tested))
                         .map(place -> instanceOfClass[classOf(configuration, place)])
                         .distinct()
                         .toArray();
@@ -170,11 +170,5 @@ public final class PlaceOrder {
             }
         }
         return groups.toArray(int[][]::new);
-    }
-
-    static IntStream changed(Transition transition) {
-        return IntStream.concat(
-                transition.takes().stream().mapToInt(Transition.Take::place),
-                transition.puts().stream().mapToInt(Transition.Put::place));
     }
 }

@@ -1,11 +1,16 @@
 package org.reachline.proof;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.reachline.decide.Board;
+import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Resources;
 import org.reachline.model.language.ModelReader;
 import org.reachline.platform.memory.MemoryAccount;
@@ -65,5 +70,33 @@ class LargeShapesTest {
 
         assertThat(newCheck().solve(countingTo(100_000), WHOLE_SEARCH, 2 * BUDGET))
                 .isPresent();
+    }
+
+    @Test
+    void theLastPassProvesWhatAStoreFullOfLargeShapesHasKeptTheOthersFrom() {
+        List<String> shapes = new CopyOnWriteArrayList<>();
+        Store allLarge = new Store() {
+            @Override
+            public Optional<byte[]> get(byte[] key) {
+                return Optional.of(new String(key, UTF_8))
+                        .filter(words -> words.startsWith("large shape") && shapes.add(words))
+                        .map(_ -> new byte[0]);
+            }
+
+            @Override
+            public boolean put(byte[] key, byte[] value) {
+                return false;
+            }
+        };
+        Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources("""
+                module Counter { place left = 150000, done  transition step : left[1, inf] -> done }
+                configuration C { instance counter : Counter }
+                property claim : AG EF not counter.left
+                """))));
+
+        new Ladder().decide(board, new Resources(() -> 1, new MemoryAccount(new MemoryPool(1 << 28)), allLarge));
+
+        assertThat(shapes).isNotEmpty();
+        assertThat(LadderRuns.proofOf(board, "claim")).isPresent();
     }
 }

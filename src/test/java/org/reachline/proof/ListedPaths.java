@@ -66,7 +66,7 @@ final class ListedPaths {
         return states.stream().filter(state -> formula.holds(tokensOf(state))).collect(toCollection(HashSet::new));
     }
 
-    private int[] tokensOf(State state) {
+    int[] tokensOf(State state) {
         int[] tokens = new int[line.placeCount()];
         int[] linePlaces = line.mode(state.configuration()).linePlaces();
         int[] marking = state.marking();

@@ -26,9 +26,10 @@ final class CoverRuns {
     private static final Logger LOG = LoggerFactory.getLogger(CoverRuns.class);
 
     /** A search that ends within this much work is quicker than a look into the store. */
-    private static final long TRIFLING_WORK = 30_000;
+    static final long TRIFLING_WORK = 30_000;
 
     private final Resources resources;
+    private final long triflingWork;
     private final Map<Job, Run> runs = new ConcurrentHashMap<>();
 
     private final LargeShapes largeShapes;
@@ -48,8 +49,10 @@ final class CoverRuns {
         long spentInVain;
     }
 
-    CoverRuns(Resources resources) {
+    /** @param triflingWork the budget of a first try, which looks for no swaps. With none, small covers are sorted as large ones are. */
+    CoverRuns(Resources resources, long triflingWork) {
         this.resources = resources;
+        this.triflingWork = triflingWork;
         largeShapes = new LargeShapes(resources.store());
     }
 
@@ -77,8 +80,8 @@ final class CoverRuns {
     private <A> void solveAnew(CoverNet net, CoverQuery<A> query, long mostWork, Run run) {
         boolean isInterface = query instanceof InterfaceQuery;
         if (!isInterface
-                && run.spentInVain == 0
-                && search(net, query, TRIFLING_WORK, run).isPresent()) {
+                && run.spentInVain < triflingWork
+                && search(net, query, triflingWork, run).isPresent()) {
             return;
         }
         Store store = resources.store();
@@ -96,7 +99,7 @@ final class CoverRuns {
             try {
                 return Optional.of(query.answer(search));
             } finally {
-                if (search.work() > mostWork && mostWork > TRIFLING_WORK) {
+                if (search.work() > mostWork && mostWork > triflingWork) {
                     largeShapes.add(net, query, mostWork);
                 }
             }

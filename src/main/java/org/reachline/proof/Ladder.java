@@ -36,6 +36,7 @@ public final class Ladder implements Decider {
 
     private final Decider beforeLargePasses;
     private final long refutingWork;
+    private final long triflingWork;
 
     public Ladder() {
         this((_, _) -> {});
@@ -43,20 +44,24 @@ public final class Ladder implements Decider {
 
     /** @param beforeLargePasses runs once, whether or not those passes are needed. It may find a failure for less than they would spend. */
     public Ladder(Decider beforeLargePasses) {
-        this(beforeLargePasses, REFUTING_WORK);
+        this(beforeLargePasses, REFUTING_WORK, CoverRuns.TRIFLING_WORK);
     }
 
-    /** @param refutingWork the budget of a search for a real run, in moves. With none, a false claim climbs every rung. */
-    Ladder(Decider beforeLargePasses, long refutingWork) {
+    /**
+     * @param refutingWork the budget of a search for a real run, in moves. With none, a false claim climbs every rung.
+     * @param triflingWork that of {@link CoverRuns}
+     */
+    Ladder(Decider beforeLargePasses, long refutingWork, long triflingWork) {
         this.beforeLargePasses = beforeLargePasses;
         this.refutingWork = refutingWork;
+        this.triflingWork = triflingWork;
     }
 
     @Override
     public void decide(Board board, Resources resources) {
         Supplier<StationLine> line =
                 Suppliers.memoize(() -> new StationLine(board.questions().model()));
-        CoverRuns runs = new CoverRuns(resources);
+        CoverRuns runs = new CoverRuns(resources, triflingWork);
         Supplier<Climb> climb = Suppliers.memoize(() -> new Climb(board, line.get(), runs, resources, refutingWork));
         // The stations of a flat model are a guess, whose interfaces may hide what a proof needs.
         Supplier<Optional<Climb>> ungrouped = Suppliers.memoize(

@@ -50,6 +50,29 @@ class BoardTest {
         assertThat(board.isOpen(WHOLE)).isTrue();
     }
 
+    /** The lamp can be mended only late in the loop's second wait. */
+    private static void failByBlinking(String fairness, long secondWait) {
+        ModelQuestions questions = new ModelQuestions(ModelReader.parse(Models.sources("""
+                module Lamp { place lit = 1, dark, mended  transition off : lit[2, inf] -> dark  transition back : dark[2, inf] -> lit
+                  anytime transition mend : dark[1, inf] -> mended  %s }
+                configuration Day { instance lamp : Lamp }
+                property ends : lamp.lit leads to lamp.mended
+                """.formatted(fairness))));
+        List<Move> loop = List.of(new Move.Fire(2, List.of(0)), new Move.Fire(secondWait, List.of(1)));
+        new Board(questions)
+                .fail(
+                        new Question.PropertyHolds(questions.properties().size() - 1),
+                        new Ruling.Failed("a walk", loop, 0));
+    }
+
+    @Test
+    void aLoopIsRefusedIfItsLastMoveIsEarlyOrItPassesOverAFairStep() {
+        failByBlinking("", 2);
+
+        assertThatThrownBy(() -> failByBlinking("", 1)).hasMessageContaining("not an edge");
+        assertThatThrownBy(() -> failByBlinking("fair mend", 2)).hasMessageContaining("does not show");
+    }
+
     @Test
     void nothingIsOpenInAConfigurationThatIsNeverEntered() {
         board.pass(new Question.NeverEntered(1), new Ruling.Passed("structure"));

@@ -3,17 +3,20 @@ package org.reachline.proof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.decide.Board;
 import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
+import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.proof.ProofComparison.Outcome;
 import org.reachline.proof.cover.CoverNet;
 import org.reachline.proof.cover.CoverTransition;
+import org.reachline.proof.line.CoverBuilder;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
 import org.reachline.testing.Models;
@@ -104,6 +107,26 @@ class InterfaceDetailTest {
         int besideBoth = coverOf(text, 0, 1, 2).tokenLimits().size() - 2 * lock;
 
         assertThat(besideOneLock).isLessThan(besideBoth);
+    }
+
+    @Test
+    void anInterfaceShowsTheEventThatForcesAWatchedStepOutsideItsSlice() {
+        ParsedModel parsed = parse(REACTORS.formatted(4));
+        ModeCluster cluster =
+                LemmaComparison.clusterOf(new Board(new ModelQuestions(parsed)), new StationLine(parsed.model()));
+        Fires pumpReturns = new Fires(parsed.model().configurations().stream()
+                .map(net -> IntStream.range(0, net.transitions().size())
+                        .filter(index -> net.transitions().get(index).name().equals("pump.back[1]"))
+                        .boxed()
+                        .toList())
+                .toList());
+        Rung reactor = cluster.rungs.rung("", new BitSet(), StationGraph.only(2), 1, 1);
+        CoverBuilder builder = cluster.newCover(reactor, new Reads(List.of(), List.of(pumpReturns)));
+
+        int signal = builder.signal(pumpReturns).orElseThrow();
+
+        assertThat(builder.build().net().modes().getFirst().signals().get(signal))
+                .isNotEmpty();
     }
 
     @Test

@@ -23,8 +23,9 @@ final class LadderRuns {
         return climb(parsed, new Ladder());
     }
 
+    /** Its searches use symmetry, however small they are. */
     static Board climbWithoutRefuting(ParsedModel parsed) {
-        return climb(parsed, new Ladder((_, _) -> {}, 0));
+        return climb(parsed, new Ladder((_, _) -> {}, 0, 0));
     }
 
     private static Board climb(ParsedModel parsed, Ladder ladder) {

@@ -49,7 +49,8 @@ class LargeShapesTest {
     }
 
     private CoverRuns newCheck() {
-        return new CoverRuns(new Resources(() -> 1, new MemoryAccount(new MemoryPool(1 << 28)), store));
+        return new CoverRuns(
+                new Resources(() -> 1, new MemoryAccount(new MemoryPool(1 << 28)), store), CoverRuns.TRIFLING_WORK);
     }
 
     @Test
@@ -89,7 +90,7 @@ class LargeShapesTest {
             }
         };
         Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources("""
-                module Counter { place left = 150000, done  transition step : left[1, inf] -> done }
+                module Counter { place left = 400000, done  transition step : left[1, inf] -> done }
                 configuration C { instance counter : Counter }
                 property claim : AG EF not counter.left
                 """))));

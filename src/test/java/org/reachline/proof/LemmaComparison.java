@@ -77,7 +77,7 @@ final class LemmaComparison {
     /** Proves the assumptions, the invariants and the bounds, as the ladder does before it needs the lemmas. */
     static ModeCluster clusterOf(Board board, StationLine line) {
         List<Boundary> boundaries = Boundaries.of(line);
-        CoverRuns runs = new CoverRuns(Resources.of(1, 1 << 28));
+        CoverRuns runs = new CoverRuns(Resources.of(1, 1 << 28), 0);
         Supplier<WalkNets> nets = () -> new WalkNets(line.model());
         ModeCluster cluster = new ModeCluster(
                 board,

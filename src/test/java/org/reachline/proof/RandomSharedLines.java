@@ -108,18 +108,18 @@ final class RandomSharedLines {
                   connect ready -> m.ready  connect free -> m.free  connect bell -> m.bell, door.bell
                   property works : live m.give  property delivers : m.start leads to m.give %s }
                 """.formatted(
-                        maybe(0.2, "anytime"),
-                        maybe(0.4, "[%d%s, inf]".formatted(dice.between(1, 3), maybe(0.6, " + d"))),
-                        hasLock ? "and free" : "",
-                        work,
-                        maybe(0.7, window(maybe(0.3, " + d"))),
-                        maybe(0.3, window("")),
-                        mishap,
-                        mending,
-                        dice.of(List.of("idle", "done", "done", "busy")),
-                        hasBell ? ringing : "",
-                        maybe(0.3, "transition opens : shut -> open on bell  transition shuts : open[1 + d, inf] -> shut"),
-                        maybe(0.3, "within 30"));
+                maybe(0.2, "anytime"),
+                maybe(0.4, "[%d%s, inf]".formatted(dice.between(1, 3), maybe(0.6, " + d"))),
+                hasLock ? "and free" : "",
+                work,
+                maybe(0.7, window(maybe(0.3, " + d"))),
+                maybe(0.3, window("")),
+                mishap,
+                mending,
+                dice.of(List.of("idle", "done", "done", "busy")),
+                hasBell ? ringing : "",
+                maybe(0.3, "transition opens : shut -> open on bell  transition shuts : open[1 + d, inf] -> shut"),
+                maybe(0.3, "within 30"));
     }
 
     private String modes() {
@@ -153,13 +153,16 @@ final class RandomSharedLines {
                 + (hasRelay ? "  instance relay : Relay  connect relay.passed -> store.put\n" : "")
                 + each(
                         absent,
-                        _ -> "  instance c# : Cell(%d)  connect store.ready -> c#.ready  connect c#.took -> store.take\n"
-                                        .formatted(slowness)
-                                + (hasRelay ? "  connect c#.gave -> relay.got\n" : "  connect c#.gave -> store.put\n")
-                                + (hasLock
-                                        ? "  connect lock.free -> c#.free  connect c#.took -> lock.take  connect c#.gave -> lock.back\n"
-                                        : "")
-                                + (hasBell ? "  connect bell.rang -> c#.bell\n" : ""))
+                        _ ->
+                                "  instance c# : Cell(%d)  connect store.ready -> c#.ready  connect c#.took -> store.take\n"
+                                                .formatted(slowness)
+                                        + (hasRelay
+                                                ? "  connect c#.gave -> relay.got\n"
+                                                : "  connect c#.gave -> store.put\n")
+                                        + (hasLock
+                                                ? "  connect lock.free -> c#.free  connect c#.took -> lock.take  connect c#.gave -> lock.back\n"
+                                                : "")
+                                        + (hasBell ? "  connect bell.rang -> c#.bell\n" : ""))
                 + "}\n";
     }
 

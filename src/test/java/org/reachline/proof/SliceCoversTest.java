@@ -45,7 +45,7 @@ class SliceCoversTest {
             module Lamp { place lit = 1 }
             module Unit(d) { input condition permit  input event bell  output condition shown = m.shown
               instance m : Work(d)  instance lamp : Lamp  connect permit -> m.permit  connect bell -> m.bell }
-            module Watch { input condition shown  output condition permit = not never  place early = 1, late, seen_early, seen_late, never
+            module Watch { input condition shown  output condition permit = not seen_late  place early = 1, late, seen_early, seen_late
               transition pass : early[6, inf] -> late
               transition see : early -> seen_early when shown  transition see_late : late -> seen_late when shown }
             module Bell { output event rang = ring  place up = 1  anytime transition ring : up[1, inf] -> up }

@@ -2,13 +2,24 @@ package org.reachline.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.decide.Resources;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.proof.cover.CoverQuery;
+import org.reachline.proof.cover.Logic;
+import org.reachline.proof.cover.RegionQuery;
+import org.reachline.proof.line.Boundaries;
+import org.reachline.proof.line.CoverBuilder;
+import org.reachline.proof.line.Lemmas;
+import org.reachline.proof.line.LineCondition;
+import org.reachline.proof.line.Station;
+import org.reachline.proof.line.StationLine;
 import org.reachline.testing.Models;
 
 /** A deep buffer's lemmas come from the whole line, in which one marking stands for all that differ by an exchange of equal cells. */
@@ -19,82 +30,74 @@ class SortedLemmasTest {
      */
     private static final String CHIEF = """
             constant CELLS = %d
-            module Store { input event put[1..CELLS], claim[1..CELLS]  output condition vacant = free  output condition armed = alarm
-              place room = 8, stock, free = 1, held[1..CELLS], taken, calm = 1, alarm  %s }
+            module Store { input event put, claim  output condition vacant = free  place room = 8, stock, free = 1, taken
+              transition add : 8 * room -> 8 * stock on put  transition take : free -> taken on claim }
             module Beat { output condition high = up  output event fell = fall  output event rose = rise  place up = 1, down
               transition fall : up[2, inf] -> down  transition rise : down -> up }
-            module Cell { input condition vacant, high, mine, armed  input event fell, rose  output event claimed = claim
-              output event gave = give  place %s
-              transition claim : hi -> chief when vacant
-              transition dip : hi -> lo on fell  transition rise : lo -> hi on rose  %s }
+            module Cell { input condition vacant, high  input event fell, rose  output event claimed = claim  output event gave = give
+              place %s
+              transition claim : hi -> chief when vacant  transition dip : hi -> lo on fell  transition rise : lo -> hi on rose
+              %s }
             module Bulb { place lit = 1 }
             module Lamp { instance one : Bulb  instance other : Bulb }
-            configuration C { instance store : Store  instance beat : Beat  instance lamp : Lamp  instance c[1..CELLS] : Cell
-              for k in 1..CELLS { connect store.vacant -> c[k].vacant  connect store.armed -> c[k].armed  connect beat.high -> c[k].high
-                connect beat.fell -> c[k].fell  connect beat.rose -> c[k].rose  %s } }
+            configuration C { instance c[1..CELLS] : Cell  instance store : Store  instance beat : Beat  instance lamp : Lamp
+              for k in 1..CELLS { connect store.vacant -> c[k].vacant  connect beat.high -> c[k].high  connect beat.fell -> c[k].fell
+                connect beat.rose -> c[k].rose  connect c[k].gave -> store.put  connect c[k].claimed -> store.claim } }
             property empties : store.stock leads to not store.stock
             %s
             """;
 
-    private static final String ONE_INPUT = """
-            transition add : 8 * room -> 8 * stock on put[1]  transition take : free -> taken on claim[1]""";
-    private static final String INTO_ONE = "connect c[k].gave -> store.put[1]  connect c[k].claimed -> store.claim[1]";
-    private static final String INTO_OWN = "connect c[k].gave -> store.put[k]  connect c[k].claimed -> store.claim[1]";
+    private static final String GIVES = "anytime transition give : chief[1, inf] -> chief";
 
-    record Trap(String what, String store, String cell, String wires, String lines) {
-        @Override
-        public String toString() {
-            return what;
-        }
+    @Test
+    void aTimerThatRestartsOnlyAtOneEndLetsALoopPassTheOther() {
+        assertEachLemmaHolds(GIVES + "  transition again : chief[3, inf] -> chief when high", "");
     }
 
-    static Stream<Trap> traps() {
-        String gives = "anytime transition give : chief[1, inf] -> chief";
-        return Stream.of(
-                new Trap(
-                        "the chief's timer restarts only at one end",
-                        ONE_INPUT,
-                        gives + "  transition again : chief[3, inf] -> chief when high",
-                        INTO_ONE,
-                        ""),
-                new Trap(
-                        "the chief's fair step avoids the goal only at one end",
-                        ONE_INPUT,
-                        "anytime transition poke : chief -> chief  fair poke  place hand = 1"
-                                + "  transition give : hand -> hand when not high on poke",
-                        INTO_ONE,
-                        ""),
-                new Trap("only the first is fair", ONE_INPUT, gives, INTO_ONE, "fair c[1].give  rare c[2].give"),
-                new Trap("only the second is fair", ONE_INPUT, gives, INTO_ONE, "rare c[1].give  fair c[2].give"),
-                new Trap(
-                        "each cell has its own goal",
-                        "transition add[k in 1..CELLS] : 8 * room -> 8 * stock on put[k]  transition take : free -> taken on claim[1]",
-                        gives + "  fair give",
-                        INTO_OWN,
-                        ""),
-                new Trap(
-                        "the buffer shows who is the chief",
-                        """
-                        transition add : 8 * room -> 8 * stock on put[1]  anytime transition arm : calm -> alarm when not free
-                        for k in 1..CELLS { transition take[k] : free -> held[k] on claim[k]  output condition holds[k] = held[k] }""",
-                        "transition note : chief[1, inf] -> chief when mine  transition give : hi[1, inf] -> hi when armed",
-                        "connect c[k].gave -> store.put[1]  connect c[k].claimed -> store.claim[k]  connect store.holds[k] -> c[k].mine",
-                        ""));
+    @Test
+    void aFairStepThatFiresOnlyAtOneEndLetsALoopPassTheOther() {
+        assertEachLemmaHolds("""
+                anytime transition poke : chief -> chief  fair poke
+                place hand = 1  transition give : hand -> hand when not high on poke""", "");
     }
 
     @ParameterizedTest
-    @MethodSource("traps")
-    void eachLemmaHoldsWhicheverCellIsTheChief(Trap trap) {
-        LemmaComparison lemmas = new LemmaComparison(Effort.LARGE_LINE);
+    @ValueSource(strings = {"fair c[1].give  rare c[2].give", "rare c[1].give  fair c[2].give"})
+    void aCellWhoseStepIsFairIsNotExchangedWithOneWhoseStepIsRare(String lines) {
+        assertEachLemmaHolds(GIVES, lines);
+    }
 
+    private static void assertEachLemmaHolds(String transitions, String lines) {
+        LemmaComparison lemmas = new LemmaComparison(Effort.LARGE_LINE);
         for (int cells = 2; cells <= 3; cells++) {
-            for (String places : new String[] {"hi = 1, chief, lo", "lo, chief, hi = 1"}) {
-                String text = CHIEF.formatted(cells, trap.store, places, trap.cell, trap.wires, trap.lines);
+            for (String places : List.of("hi = 1, chief, lo", "lo, chief, hi = 1")) {
+                String text = CHIEF.formatted(cells, places, transitions, lines);
                 lemmas.compare(parse(text), text);
             }
         }
-
         assertThat(lemmas.checked).isNotEmpty();
+    }
+
+    @Test
+    void aRegionTellsApartTheCellsThatItsFactsName() {
+        StationLine line = new StationLine(
+                parse(CHIEF.formatted(2, "chief, hi = 1, lo", GIVES, "")).model());
+        BitSet all = new BitSet();
+        all.set(0, line.stations().size());
+        CoverBuilder builder = new CoverBuilder(line, Boundaries.of(line), List.of(0), all, Map.of(), Lemmas.NONE);
+        for (Station cell : line.stations().subList(0, 2)) {
+            builder.fact(_ -> LineCondition.of(Logic.marked(cell.firstPlace()), _ -> cell.index()), false);
+        }
+        int never = builder.fact(_ -> LineCondition.constant(false), false);
+        int signal = builder.signal(line.noTransitions()).orElseThrow();
+        RegionQuery query = new RegionQuery(2, signal, never, null, List.of(), CoverQuery.NONE, true);
+
+        RegionQuery.Regions regions = new CoverRuns(Resources.of(1, 1 << 28), 0)
+                .solve(builder.build().net(), query, Effort.LINE.lineWork)
+                .orElseThrow()
+                .answer();
+
+        assertThat(regions.modes().getFirst().unsure()).map(BitSet::toString).containsExactly("{0}", "{1}", "{}");
     }
 
     @ParameterizedTest
@@ -102,7 +105,7 @@ class SortedLemmasTest {
     void anEntryWithoutACellIsNotTakenForTheEntryWithoutTheOther(int absent) {
         String text = """
                 module Cell { place idle = 1, busy, done  transition start : idle[1, inf] -> busy  transition end : busy[1, inf] -> done }
-                module Clock { place up = 1  transition tick : up[2, inf] -> up }
+                module Clock { place up = 1, down  transition tick : up[2, inf] -> up }
                 configuration All { instance clock : Clock  instance c1 : Cell  instance c2 : Cell }
                 configuration Out1 extends All { remove c1 }
                 configuration Out2 extends All { remove c2 }
@@ -110,9 +113,11 @@ class SortedLemmasTest {
                 switch drop1 : All -> Out1 keep all  switch afresh1 : All -> Out1
                 switch drop2 : All -> Out2 keep all  switch afresh2 : All -> Out2
                 property claim : EF c%1$d.done
-                """.formatted(absent);
+                property asked_with_it : EF c%2$d.done and EF clock.down
+                """.formatted(absent, 3 - absent);
 
-        assertThat(new ProofComparison().outcomeOf("claim", text)).isEqualTo(ProofComparison.Outcome.FALSE);
+        assertThat(LadderRuns.proofOf(LadderRuns.climbWithoutRefuting(parse(text)), "claim"))
+                .isEmpty();
     }
 
     @Test

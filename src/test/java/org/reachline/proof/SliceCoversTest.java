@@ -38,8 +38,11 @@ import org.reachline.testing.Models;
 class SliceCoversTest {
     private static final long BUDGET = 200_000;
 
+    private int searches;
+
     /** A switch restarts the unit's timers. The watch runs on, and so tells how late the unit moves. The bell is heard in the unit alone. */
-    private static final String WATCHED_UNIT = """
+    private static String watchedUnit(String transitions) {
+        return """
             module Work(d) { input condition permit  input event bell  output condition shown = halted
               place busy = 1, idle, halted  %s }
             module Lamp { place lit = 1 }
@@ -54,9 +57,8 @@ class SliceCoversTest {
             configuration B extends A { instance unit : Unit(1) }
             initial A
             switch change : A <-> B keep all restarting changed clocks
-            """;
-
-    private int searches;
+            """.formatted(transitions);
+    }
 
     @ParameterizedTest
     @ValueSource(
@@ -68,7 +70,7 @@ class SliceCoversTest {
                 "transition arm : busy -> idle on bell  transition trip : idle -> halted on bell"
             })
     void aSliceShowsHowLateAStationMovesAfterSwitchesAndQuietInputs(String transitions) {
-        compare(WATCHED_UNIT.formatted(transitions));
+        compare(watchedUnit(transitions));
 
         assertThat(searches).isPositive();
     }

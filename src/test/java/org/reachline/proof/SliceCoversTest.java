@@ -95,10 +95,9 @@ class SliceCoversTest {
         new AssumptionProofs(cluster, wrongGuess(cluster)).prove(Effort.LINE);
         for (long set = 1; set < 1L << line.stations().size(); set++) {
             Rung rung = cluster.rungs.rung("", new BitSet(), BitSet.valueOf(new long[] {set}), 1, BUDGET);
-            if (!rung.exact().equals(rung.stations())) {
-                compare(cluster, rung, paths, text);
-                compare(cluster, rung.forProgress(Effort.LEMMAS), paths, text);
-            }
+            Stream.of(rung, cluster.rungs.forProgress(rung, Effort.LEMMAS))
+                    .filter(own -> !own.exact().equals(own.stations()))
+                    .forEach(own -> compare(cluster, own, paths, text));
         }
     }
 

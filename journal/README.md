@@ -20,6 +20,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Proofs on interfaces](proofs-on-interfaces.md)
 - [Symmetry, and progress along a line](symmetry-and-progress.md)
 - [Interfaces for other plants](interfaces-for-other-plants.md)
+- [Reading the narrow interfaces and the sorted loops](reading-the-narrow-interfaces.md)
 - [The cost of the proofs](the-cost-of-the-proofs.md)
 - [A second reading of the proofs](second-reading-of-the-proofs.md)
 - [A third reading of the proofs](third-reading-of-the-proofs.md)

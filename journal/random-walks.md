@@ -103,7 +103,7 @@ These parts were measured only together.
 I considered replaying the failure as a script, firing by firing. Other timers reorder the steps, and one cycle more or less puts the race at the wrong occasion. Habits have neither problem.
 
 It does not end the 60 s for every bug. The factory with the short watchdog still has 261 `live` and home-state verdicts that neither a walk nor a proof decides,
-and within that time on three busy cores only 9 failures of its rarest `leads to` were found, against 36 before. The cause was not traced.
+and within that time on three busy cores only 9 failures of its rarest `leads to` were found, against 36 before. The longer walks [had not come in time](reading-the-narrow-interfaces.md#the-short-watchdog).
 
 **Replay.** A `leads to` was checked by following its trace five or six times, each time testing every move against all transitions, and fairness listed the steps of every state, also before the loop.
 Now each move is tested once, a move without a wait skips the search for the last moment, and a board has one interpreter. The failures of a round are replayed side by side.

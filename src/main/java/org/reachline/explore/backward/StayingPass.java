@@ -23,11 +23,6 @@ final class StayingPass extends BackwardPass {
     }
 
     @Override
-    int skipScans(int marking, int states) {
-        return clockSets.union(states, idleScans.leadingInto(marking, states, within::get));
-    }
-
-    @Override
     int accept(int marking, int states) {
         return addTimed(stays, marking, clockSets.intern(preimages.capped(states, time)));
     }

@@ -62,6 +62,7 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
 import org.reachline.testing.ExactScans;
+import org.reachline.testing.InterruptedScans;
 import org.reachline.testing.MemoryFiles;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -142,6 +143,15 @@ class OwnedSetsTest {
                             .as("seed " + seed)
                             .isTrue();
                 }
+            }
+        }
+    }
+
+    @Test
+    void noScanIsSkippedThatIsUnlikeTheIdleOnes() {
+        for (Task task : InterruptedScans.tasks()) {
+            try (Owners owners = new Owners(task, 1, 1, 0, Method.ZONES)) {
+                PlainVerdicts.assertRight(task, ClaimJudge.judge(task, owners.sets));
             }
         }
     }

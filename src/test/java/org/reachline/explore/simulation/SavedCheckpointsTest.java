@@ -48,9 +48,21 @@ class SavedCheckpointsTest {
             configuration Line { instance a : Station  instance b : Station  instance lamp : Lamp }
             """;
 
+    /** The scan's places have no say in a marking's shard, and its period is part of how the zones are spelled. */
+    private static final String SCANNED_LINE = """
+            module Scan { output event solve = run  place waiting = 1, solving
+              transition sample : waiting[2, 2] -> solving  transition run : solving[1, 1] -> waiting }
+            module Press { input event solve  place moving = 1, out, dwelling
+              transition arrive : moving[4, 9] -> out  transition see : out -> dwelling on solve
+              transition leave : dwelling[5, inf] -> moving on solve }
+            configuration Line { instance scan : Scan  instance a : Press  instance b : Press
+              connect scan.solve -> a.solve  connect scan.solve -> b.solve }
+            """;
+
     enum Kind {
         DIAGRAMS,
         ZONES,
+        PRODUCTS,
         WORDS,
         PACKED,
 
@@ -104,7 +116,7 @@ class SavedCheckpointsTest {
     }
 
     private static SearchSimulation worldOf(Kind kind) {
-        Task line = Task.of(Models.parse(LINE));
+        Task line = Task.of(Models.parse(kind == Kind.PRODUCTS ? SCANNED_LINE : LINE));
         Task task = switch (kind) {
             case PACKED -> UntimedTasks.of(line).orElseThrow();
             case HINTED -> Task.of(Models.markedCounters());
@@ -117,7 +129,7 @@ class SavedCheckpointsTest {
         CheckOptions zones = new CheckOptions(false, CheckOptions.Method.ZONES, 0, Long.MAX_VALUE, false, 0);
         SearchSimulation world = new SearchSimulation(0, task, 0, 1);
         world.space = switch (kind) {
-            case ZONES -> space.beginningWith(real.encodingFor(zones, new byte[0]));
+            case ZONES, PRODUCTS -> space.beginningWith(real.encodingFor(zones, new byte[0]));
             case WORDS -> space.beginningWith(WordEncodings.last());
             default -> space;
         };

@@ -16,6 +16,7 @@ public final class InterruptedScans {
             "place waiting = 1, solving  transition run : solving -> waiting",
             "place waiting = 1, solving  transition run : solving[1, 1] -> waiting",
             "place waiting = 1, solving  anytime transition run : solving[1, inf] -> waiting",
+            "place waiting = 1, solving  transition run : solving[1, inf] -> waiting when not held",
             "place waiting = 2, solving  transition run : solving[1, 1] -> waiting",
             "place waiting = 1, solving  transition run : solving[2, 2] -> waiting  anytime transition hurry : waiting[1, 1] -> solving");
 
@@ -37,12 +38,14 @@ public final class InterruptedScans {
 
     private static Task task(String scan, String interruption) {
         ParsedModel parsed = ModelReader.parse(Models.sources("""
-                module Scan { output event solve = run  output condition busy = solving
+                module Scan { output event solve = run  output condition busy = solving  input condition held
                   transition sample : waiting[3, 3] -> solving  %s }
-                module Press { input event solve  input condition solving  place moving = 1, out, dwelling, slipped
+                module Press { input event solve  input condition solving  output condition holds = dwelling
+                  place moving = 1, out, dwelling, slipped
                   transition arrive : moving[26, 28] -> out  transition see : out -> dwelling on solve
                   transition leave : dwelling[2, 6] -> moving  %s }
-                configuration Line { instance s : Scan  instance p : Press  connect s.solve -> p.solve  connect s.busy -> p.solving }
+                configuration Line { instance s : Scan  instance p : Press
+                  connect s.solve -> p.solve  connect s.busy -> p.solving  connect p.holds -> s.held }
                 property arrives : AF p.out
                 property canStayAway : EG not p.out
                 property somePastSolving : E[not (s.solving and EX p.slipped) U p.out]

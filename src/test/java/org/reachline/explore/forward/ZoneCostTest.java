@@ -26,6 +26,14 @@ final class ZoneCostTest {
     }
 
     @Test
+    void norDoesItIfAnExactScanHasAGuard() {
+        long allowed = 2 * workOf(guarded(scannedStrokes("10, 10", 2_000)), Long.MAX_VALUE);
+
+        assertThat(workOf(guarded(scannedStrokes("10, 10", 2_000_000)), allowed))
+                .isLessThanOrEqualTo(allowed);
+    }
+
+    @Test
     void anExactScanCostsAboutAsMuchAsOneWithATolerance() {
         long allowed = 4 * workOf(scannedStrokes("10, 11", 2_000), Long.MAX_VALUE);
 
@@ -83,6 +91,10 @@ final class ZoneCostTest {
                 configuration Line { instance scan : Scan  instance a : Cylinder(%d, %d)  instance b : Cylinder(%d, %d)
                   connect scan.solve -> a.solve, b.solve }
                 """.formatted(period, stroke, stroke * 12 / 10, stroke * 14 / 10, stroke * 17 / 10);
+    }
+
+    private static String guarded(String scannedStrokes) {
+        return scannedStrokes.replace("-> waiting", "-> waiting when not halted  place halted");
     }
 
     private static String cyclesBesideOvens(int baking) {

@@ -9,13 +9,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.model.Place;
 import org.reachline.model.Transition;
 import org.reachline.model.Transition.Take;
 import org.reachline.semantics.step.IndexedNet;
 
 /**
- * A cycle of transitions that runs by itself, such as a PLC's scan or a blinking lamp. Each asks only for the token of the one before it.
- * It goes by a net's structure, so the loop may never be entered.
+ * A cycle of transitions that runs by itself, such as a PLC's scan or a blinking lamp. Each asks only for the token of the one before it,
+ * and perhaps for a guard that holds in the declared marking, such as "not stopped". It goes by a net's structure, so the loop may halt or never be entered.
  *
  * @param transitions in their order, from the one with the longest delay on
  * @param places those that they take from, in the same order
@@ -28,18 +30,22 @@ public record FreeLoop(List<Integer> transitions, List<Integer> places, long per
     /** A loop is short if it turns so often during the longest timer. */
     private static final int LEAST_TURNS_PER_TIMER = 4;
 
-    /** Returns the loops that are short beside the net's longest timer. */
+    /** Returns the loops that are short beside the net's longest timer. Only exact ones may have guards: the others with guards are mostly machines' cycles. */
     public static List<FreeLoop> shortOf(IndexedNet net) {
         long longest = longestTimerOf(net);
-        return allOf(net, _ -> true).stream()
+        return Stream.concat(
+                        allOf(net, index -> net.transition(index).guard().isEmpty()).stream(), exactOf(net).stream())
+                .distinct()
                 .filter(loop -> loop.period * LEAST_TURNS_PER_TIMER <= longest)
                 .toList();
     }
 
     /** Returns the loops of some of a net's transitions. Where several take the same token, the earliest counts. */
     private static List<FreeLoop> allOf(IndexedNet net, IntPredicate eligible) {
+        int[] declared =
+                net.configuration().places().stream().mapToInt(Place::tokens).toArray();
         int[] free = IntStream.of(net.spontaneous())
-                .filter(index -> isFree(net.transition(index)) && eligible.test(index))
+                .filter(index -> isFree(net.transition(index), declared) && eligible.test(index))
                 .toArray();
         BitSet left = new BitSet();
         IntStream.of(free).forEach(index -> left.set(takeOf(net, index).place()));
@@ -116,9 +122,9 @@ public record FreeLoop(List<Integer> transitions, List<Integer> places, long per
         return !net.lingers(transition) || take.earliest() == take.latest();
     }
 
-    private static boolean isFree(Transition transition) {
+    private static boolean isFree(Transition transition, int[] declared) {
         return !transition.anytime()
-                && transition.guard().isEmpty()
+                && transition.guard().stream().allMatch(part -> part.holds(declared))
                 && transition.takes().size() == 1
                 && transition.takes().getFirst().weight() == 1;
     }

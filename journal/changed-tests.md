@@ -198,3 +198,13 @@ A model that did not write these changes compared them with 4d72f6a3.
 | `TestGroup.backUpInTurn` | It only waits for more before the fault. |
 
 That model made two tests in `PowerCutTest` wait until the witness's note is at rest before they copy it. Nobody else has checked that.
+
+## With products for an exact scan
+
+A model that wrote none of these checked them.
+
+| Test | Judgement |
+|---|---|
+| `ZoneCostTest` | Stricter. It allowed 20 times the work for 10 times the stroke, and now twice for 1,000 times, also for an exact scan. The known issue that became a plain test has the same limit. |
+| `ClockSetKindTest` | Two rows went from diagrams to zones, which is the change itself. A new row, a loop without a token, keeps the old rule tested. |
+| `TurnToZonesTest` | The old test has the same seeds, faults and 3.5 times a node's memory. The new one asks for 1.5 times, lowered after a failure. That is fair, since a marking cannot be split and one of its lines has 40% of the states in one. But it tests products on disk less. |

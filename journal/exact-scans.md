@@ -84,3 +84,29 @@ A loop without a token stays on diagrams, with their trial of zones, since every
 - The seeded tests hold counts to the interpreter, verdicts to the definitions on owners, threads and disk, and 240 simulated searches to both under faults.
 - That simulation first asked for 3.5 times a node's memory, as for other lines, and one seed ran out. Its largest marking has 18 of 45 states, and so could not fit. The new test asks for 1.5 times.
 - One mistake was found, by the first count: a helper read the period before the constructor had set it.
+
+## A second reader
+
+Another model read the arguments against the code, and found no wrong answer. Its random presses had scans of 1 to 5 units in up to three phases, with two tokens, with rival and forced steps on the scan's places,
+other periods after a switch, second exact loops, timers at or next to a multiple of the period, `anytime`, `fair`, `rare`, `after` and concurrent firing.
+
+| Held to | Models | Differences |
+|---|---|---|
+| The oracle | 827, with 5,534 longest and shortest times | None |
+| The diagrams, with timers 3 and 12 times as long, the latter on three threads | 450, whose 3,522 traces replay | None |
+| The definitions, on up to three owners, on threads and on disk | 260 | None |
+| The diagrams, spread over three nodes | 32 | None |
+| The diagrams, for three cylinders with 9.9 million states: with 24 MiB, and on nodes of which one was killed while judging | 1 | None |
+| The oracle and the diagrams, with guards on the scan | 325 and 150 | None |
+
+**A guard made a scan invisible.** With `when not halted` on its step, a scan of 10 beside a timer of an hour was no loop at all. So it got plain zones, one for each scan, and was not counted in 25 s. Release 0.6.0 took 7.4 s.
+Nothing in the argument needs a loop without guards, since a turn is found among real moves, and a marking does not change during a wait. An exact loop may now have guards that hold in the declared marking, and that model takes 2.4 s.
+Allowing the same for loops with a tolerance changed the loops of 60 of 433 plants, whose machines' cycles have such guards, so that was left out. As it is, 11 have another loop, and none gets another kind of set.
+
+**The tests missed most likely mistakes.** Of 24 that were built in, 22 were tried on the nearest quick tests. Those caught 7, and one more did not end. A verdict shows few of the states that a pass finds, and the random presses had no scan that differs from its neighbours.
+`InterruptedScans` has such scans, and counts its formulas. It catches seven others: a skip through states that the path may not pass, in either phase and for some or every path, over steps that the filter bars, past a branch in the middle of a turn, to another marking, or over an `anytime` loop.
+Of the other nine, five seem harmless, such as guards on the loop. No test catches these: a turn that is not the cycle's own, one that begins in the middle of a wait, a forward guess over a turn that resets another clock, and a gap among the shorter times.
+`StayingPass` skipped scans although it follows only switches, and no longer does.
+
+**Checkpoints.** The hash and the products changed what a checkpoint holds, yet its version stayed, and no stored sample noticed, since none had a scan. One has now, and with the earlier hash it resumes to a wrong outcome.
+So the version was raised. No release was exposed: the checkpoints of 0.6.0 name their build, and are never resumed.

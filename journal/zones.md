@@ -335,3 +335,5 @@ Beside those, its compilers and collectors took 27% of its processor time. No pa
 
 The full line grew by a steady 1.4 million zones a second, and held about 560 bytes for each. If it has 92 times the medium line's zones, as that has of the small one's, it has 4 billion.
 Its search then takes 48 minutes on these cores, and needs about 2 TB. Ten minutes would take at least 400 cores with no further loss, and 560 for the memory: about 90 core-hours, which was more than this test could have.
+
+**A tiny net beside a timer of 1e9** had taken 4.8 s against the 2.5 s of 0.6.0. That was no cost of zones: [composition had the first turn](tenths-against-0.6.0.md). It now takes 2.9, 2.6 and 2.9 s against 2.6, 2.4 and 2.5, run alternately.

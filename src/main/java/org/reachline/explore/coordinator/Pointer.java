@@ -19,7 +19,7 @@ import org.reachline.platform.store.Cbor;
 record Pointer(
         String release, CheckpointId id, StoredFile manifest, long busyNanos, long states, List<Stranded> stranded) {
     /** Raise it when a checkpoint's files, the packing of states or their shards change. {@code SavedCheckpointsTest} resumes samples of it. */
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     /** A checkpoint that could not be read for want of one file, of which a silent node may have a copy. */
     record Stranded(Pointer pointer, StoredFile missing) {}

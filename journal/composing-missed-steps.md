@@ -22,8 +22,11 @@ Configurations without such a transition take the same course as before.
 
 ## The tests
 
-A model wrote the change and its tests, and nobody else has read them. `MissedStepsTest` draws two wired modules that each have such a transition, with switches and both rules of firing and timing. It compares counts, goals, traces and 18 random properties with the interpreter, in every kind of layout. 1,500 seeds agreed.
+A model wrote the change and its tests. `MissedStepsTest` draws two wired modules that each have such a transition, with switches and both rules of firing and timing. It compares counts, goals, traces and 18 random properties with the interpreter, in every kind of layout. 1,500 seeds agreed.
 Seven older random tests had skipped such models, and now take them.
+
+A second model read the change and found no wrong answer. It also had the random generators make two thirds of their transitions with a closing window `anytime`, and ran the tests of lemmas, kept graphs, stored verdicts, stranded states, claims and the methods' agreement on those.
+They agreed with the interpreter, on 40 to 1,500 seeds each. `RandomLemmasTest` now makes that edit itself.
 
 The known issue's test now passes unchanged: the edit builds only the lamp's space. **That is a saving in explored states.** The count itself is composed anew, and a task that the search answers sooner still gains nothing from unchanged modules.
 Two tests of kept graphs had relied on the refusal to reach the search. They now have a hopper that composition gives up on.

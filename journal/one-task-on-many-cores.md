@@ -79,9 +79,22 @@ A fourth revision had the right counts although two busy nodes were killed while
 So the count, which has one core, is a half to two thirds. On those machines the first line's count alone took 14 s of the 17 that were hoped for. After the count, the second line now needs 379M, where it needed 531M; the run on separate machines came before that.
 I had expected much from letting a further composition trace a refuted property at once, while it has the sets, and not judge it a second time. It gained 2%, so it is out again; commit 06c35ac5 has it.
 
+## Help only for long compositions
+
+Further compositions began to judge after 3 s and to count after 10 s. A full revision of the line with 40 modes needs 14 s in all, so seven of them loaded its count just before it ended. A second model moved those times to 20 s and 15 s.
+A way that is twice as fast and begins at 10 s overtakes only a count of over 20 s, and each judge needs about 100M before its first property. One revision on 8 threads of a quiet machine, three runs each:
+
+| | Wall, s | Processor, s | Of that, compositions | Proofs and walks | Compilers |
+|---|---|---|---|---|---|
+| Release 0.6.0, six runs | 15 to 18 | 34 to 41 | 13 to 15 | None | 14 to 18 |
+| After 3 s and 10 s | 14 to 16 | 77 to 91 | 31 to 39 | 5 to 10 | 28 to 32 |
+| After 20 s and 15 s | 16 to 20 | 62 to 75 | 13 to 17 | 7 to 14 | 28 to 30 |
+
+In the same runs the earlier setting was 0.6 to 2.3 s ahead of 0.6.0, and the new one is level with it or up to 1.3 s behind. So the help cost 20 processor seconds for one or two of wall time. What still exceeds 0.6.0 is the [deciders' trial](deciders-beside-a-count.md) and compiling it.
+The three slow revisions above were not run again. Their help now starts up to 5 s later.
+
 ## What is left
 
-- On one machine, the proofs and walks took all idle threads in the one run that I made, so no further composition started.
 - An explored task's properties are still judged only by the owners of its states.
 - `changeover_7` is sometimes slow, in release 0.6.0 too: 16 to 19 processor seconds for 10. In a cold process its composition has not counted after 1.2 s, so it is given up, and the search answers.
   When it is not given up, `changeover_7` and `changeover_8` take 12 to 24% more than in 0.6.0. The composing thread of the latter has 472 samples for 459, and the walks add 18 of 642.

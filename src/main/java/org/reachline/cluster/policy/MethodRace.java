@@ -27,8 +27,8 @@ public final class MethodRace {
     private static final long IDLE_MILLIS_PER_LONG_SHOT = 1_000_000;
 
     /**
-     * Others need seconds to load the count. On a line with 40 modes that is answered in 15 s, they doubled the processor time and gained
-     * nothing: see {@code journal/one-task-on-many-cores.md}.
+     * Others need seconds to load the count. On a line with 40 modes that is answered in 15 s, they doubled the composing to gain
+     * a second or two: see {@code journal/one-task-on-many-cores.md}.
      */
     private static final long LEAST_MILLIS_FOR_JUDGING_HELP = 20_000;
 

@@ -50,6 +50,9 @@ final class DecidingDriver implements Job {
     /** Most counts are over by then. */
     private static final long COUNTS_HEAD_START_MILLIS = 5_000;
 
+    /** A trial waits for this part of the {@link #PATIENCE} more. It costs twice as much as the count of a line with 40 modes, which is over by then. */
+    private static final int PATIENCE_PER_WAIT_FOR_TRIAL = 4;
+
     /** Beside a count that has lasted for so many times the {@link #PATIENCE}, even deciders that find nothing add little. */
     private static final int PATIENCES_OF_LONG_COUNT = 5;
 
@@ -183,7 +186,7 @@ final class DecidingDriver implements Job {
         } else if (options.method() == CheckOptions.Method.AUTO && QuickCounts.areUnlikely(parsed.model())) {
             deciders.start();
         } else {
-            deciders.startTrial();
+            after(patience.toMillis() / PATIENCE_PER_WAIT_FOR_TRIAL, deciders::startTrial);
             after(PATIENCES_OF_LONG_COUNT * patience.toMillis(), deciders::start);
         }
     }

@@ -21,3 +21,13 @@ A whole run follows after five minutes, at a quarter of the time limit, or when 
 The price: the five late verdicts of the second model show only with its count. And deciders get idle cores only once their job's tasks have worked for 3 s. Only the first two rows were measured; the options were reasoned from them.
 
 A lone revision of the second model now gives its deciders 9.5 s. The five minutes are a guess, and no cluster was timed with the trial.
+
+## The trial begins after 20 s
+
+A second model found the trial to be the largest cause of what tenths had lost against 0.6.0. With its compiling it doubled a lone revision of the second model, from 36 to 41 processor seconds to 62 to 75. In 130 medium revisions on three cores it took 9%, and writing the model's bytes 4%.
+So the longer head start was taken after all. The trial changes no result, and only shows verdicts early. The factory in tenths now shows them 15 s later, unless a time limit, `--fail-fast` or `--verdicts-only` asks for them.
+
+On three cores of an overloaded machine the lone revision then took 36, 46 and 59 s, for 36 to 38 in 0.6.0: the last two lasted well over 20 s, and so met the trial. The night there gained nothing (349 s for 295), since its jobs wait for longer than that. Counting the 20 s in processor time would mend both, and is not done.
+
+`compare.py`, whose checks have one thread and so no trial, stays at 1.06 times 0.6.0. The smallest model takes 0.25 s more, half of it in the compilers, and no method has more than 0.04 s of that. The start itself is as quick as before.
+Only `changeover_7` is over the limit, at 21 s for 12, when a search starts beside its composition. Letting a composition finish for eight times its count, not five, did not change that.

@@ -31,3 +31,10 @@ On three cores of an overloaded machine the lone revision then took 36, 46 and 5
 
 `compare.py`, whose checks have one thread and so no trial, stays at 1.06 times 0.6.0. The smallest model takes 0.25 s more, half of it in the compilers, and no method has more than 0.04 s of that. The start itself is as quick as before.
 Only `changeover_7` is over the limit, at 21 s for 12, when a search starts beside its composition. Letting a composition finish for eight times its count, not five, did not change that.
+
+## A second reading
+
+A model that wrote none of this looked for verdicts that the trial could cost.
+
+- **One way was real.** A count may end whole, but leave a property undecided for lack of memory. If the trial had given up by then, the job ended at once, where deciders that had worked on might have had that verdict. They now start again, for as long as the count has taken. `DecidersTrialTest` has that case, and the restart beside a long count.
+- **The store is safe,** by reading alone. A run that has given up is never stored as whole, a trial has another name than a whole run, and a slice is noted as too large only if it has passed its own budget.

@@ -156,6 +156,16 @@ Once a job that needs its deciders has had no verdict for 3 s, it asks for one s
 Each answer asks for two more, up to 16 at once, and 24 without a verdict end it. So a busy cluster holds one waiting task for such a job, and never runs it. On three nodes of one core, the two idle ones walked beside the proofs of the full cluster tool.
 No planted bug needed them, so their gain is not measured. On one machine the proofs hold all threads while they run, even those that they do not use.
 
+A tester, a model, ran 14 revisions of the full factory, two of them faulty, on four nodes of one thread that shared four cores of an overloaded machine. The builds alternated:
+
+| | The night, in seconds | Processor time, in seconds | Runs that left one faulty revision 440 verdicts short |
+|---|---|---|---|
+| With further walks | 100, 95, 102, 81 | 317, 304, 377, 304 | 1 of 4 |
+| Without | 91, 139, 92, 94 | 284, 354, 333, 321 | 2 of 4 |
+
+The run of 139 s had tests beside it. Without it the means are 95 s and 92 s, which the noise exceeds. So no slowdown shows, but one of a tenth could hide, and few nodes were ever idle.
+`DecidingDriverTest` now has idle cores find a bug beside deciders that are stuck. They need more than the eighth of all cores that stays free for new tasks, so two idle cores of 34 do not walk.
+
 ## Wrong guesses
 
 - I took the climb's stall for a lack of memory in the habits. Most of it was cost: the record lay thousands of moves deep, and each try followed that

@@ -271,3 +271,7 @@ Six local nodes then ended the loop with exact counts after 561 s and 18 faults,
 
 The limit, from the run of 172 s against 80: two pauses took 8 s each to notice, four repairs 20 s, and the checkpoints 11 s. The other 45 s are work done again, and one or two of six owners missing for most of the time.
 With checkpoints and repairs that took no time at all, it would still have taken 141 s, or 1.8 times.
+
+## A third reading, and the loop on machines again
+
+The question for six separate machines: does the loop on diagrams now end under a fault every 30 s, and in how many times its calm time? It stalled only there, where a node has 2.3 GB and loads cross real links. Local nodes share their cores, and give no ratio.

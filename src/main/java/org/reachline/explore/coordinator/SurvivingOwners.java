@@ -83,7 +83,7 @@ final class SurvivingOwners {
                 .orElseThrow();
     }
 
-    /** Returns them as a checkpoint without files. Its states include those of shards that were being moved. */
+    /** Returns them as a checkpoint without files. Its states include those that were yet to leave in a move. */
     Manifest asCheckpoint() {
         KeptShards latest = Collections.max(tables, Comparator.comparingInt(KeptShards::epoch));
         return new Manifest(

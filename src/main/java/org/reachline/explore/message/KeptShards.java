@@ -10,6 +10,7 @@ package org.reachline.explore.message;
  * @param searched whether it was told to expand in that epoch, which proves that all owners had their shards
  * @param owned the shards that it owned in that epoch, as {@link java.util.BitSet#toLongArray()} gives them
  * @param unmoved those of them that it already had when the epoch began, and under the same function
+ * @param states how many it can go on with. Unless it has searched, those that it has gained in that epoch are left out.
  * @param busyNanos how long it has worked in that epoch
  */
 public record KeptShards(

@@ -47,6 +47,9 @@ final class SurvivingTables implements AutoCloseable {
     /** The shards that it is known to hold whole. Those that it is being handed are not yet among them. */
     private BitSet whole = new BitSet();
 
+    /** The states that it held when the epoch began. What a move or a repair adds is dropped if a fault cuts that short. */
+    private long statesBeforeEpoch;
+
     private boolean shared;
     private boolean searched;
     private long busyNanos;
@@ -80,7 +83,7 @@ final class SurvivingTables implements AutoCloseable {
         assignment = next;
         links = nextLinks;
         searched = false;
-
+        statesBeforeEpoch = heldStates();
         busyNanos = 0;
         contained.clear();
         contained.addAll(next.past().contained());
@@ -136,7 +139,7 @@ final class SurvivingTables implements AutoCloseable {
                 owned().toLongArray(),
                 whole.toLongArray(),
                 links.counts(),
-                Arrays.stream(shards.states()).sum(),
+                searched ? heldStates() : Math.min(heldStates(), statesBeforeEpoch),
                 shards.pendingWork(),
                 busyNanos);
         return Stream.<Note>concat(
@@ -186,6 +189,10 @@ final class SurvivingTables implements AutoCloseable {
             Interruption.poll();
             shards.drain((_, _) -> {});
         }
+    }
+
+    private long heldStates() {
+        return Arrays.stream(shards.states()).sum();
     }
 
     private BitSet owned() {

@@ -201,6 +201,11 @@ record SmallSpace(
     }
 
     @Override
+    public byte[] firstFunction(byte[] encoding, int owners, MemoryPool memory) {
+        return real.firstFunction(encoding, owners, memory);
+    }
+
+    @Override
     public Optional<Division> divideByWeight(List<Sample> weights) {
         return real.divideByWeight(weights);
     }

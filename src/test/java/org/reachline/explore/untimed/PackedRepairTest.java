@@ -29,6 +29,9 @@ import org.reachline.testing.PlainExplorer;
 class PackedRepairTest {
     private static final int OWNERS = 3;
 
+    /** The bytes by which the tables may grow in a few turns. */
+    private static final int ROOM_FOR_TABLES = 12 << 10;
+
     private static final Task COUNTERS = Task.of(Models.markedCounters());
     private static final Share EXPECTED =
             PlainExplorer.explore(COUNTERS).shares().getFirst();
@@ -68,6 +71,40 @@ class PackedRepairTest {
                     default -> group.lose(owner, group.dealing(owner, () -> random.nextInt(OWNERS)));
                 }
             }
+
+            assertThat(group.finish()).as("seed %d", seed).isEqualTo(EXPECTED);
+        }
+    }
+
+    /** Each owner keeps its numbers of shards, though most of its states leave. */
+    @Test
+    void aNewShardFunctionEndsEveryHistory() {
+        for (long seed = 0; seed < 20; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            Group group = new Group(drawMap(random, new byte[0]), true);
+            group.takeTurns(random.nextInt(2, 12));
+            group.move(new ShardMap(LowBitsHash.function(random.nextInt(3, 9)), group.map.owners()));
+            group.takeTurns(random.nextInt(0, 3));
+            group.lose(random.nextInt(OWNERS), group.map);
+
+            assertThat(group.finish()).as("seed %d", seed).isEqualTo(EXPECTED);
+        }
+    }
+
+    /** Other work fills the memory for a while, so that a history is given up, or cannot begin after a move. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHistoryWithoutRoomIsNotReliedOn(boolean afterMove) {
+        for (long seed = 0; seed < 20; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            Group group = new Group(drawMap(random, new byte[0]), true);
+            group.takeTurns(random.nextInt(4, 12));
+            if (afterMove) {
+                group.move(drawMap(random, new byte[0]));
+            }
+            group.takeTurnsWithoutRoom(3);
+            group.takeTurns(random.nextInt(0, 3));
+            group.lose(random.nextInt(OWNERS), group.map);
 
             assertThat(group.finish()).as("seed %d", seed).isEqualTo(EXPECTED);
         }
@@ -114,6 +151,13 @@ class PackedRepairTest {
             for (int turn = 0; turn < turns; turn++) {
                 takeTurn(owners);
             }
+        }
+
+        void takeTurnsWithoutRoom(int turns) {
+            long otherBytes = memory.limitBytes() - memory.usedBytes() - ROOM_FOR_TABLES;
+            memory.reserve(otherBytes);
+            takeTurns(turns);
+            memory.release(otherBytes);
         }
 
         /** Returns the map in which one owner's shards are dealt anew. */

@@ -275,3 +275,4 @@ With checkpoints and repairs that took no time at all, it would still have taken
 ## A third reading, and the loop on machines again
 
 The question for six separate machines: does the loop on diagrams now end under a fault every 30 s, and in how many times its calm time? It stalled only there, where a node has 2.3 GB and loads cross real links. Local nodes share their cores, and give no ratio.
+It stalled again, so a second visit asked the same of the mends below, with the same faults, and a third took the calm time.

@@ -69,7 +69,7 @@ final class ClockSetShards implements MemoryShards {
     private final WorkLimits portions;
     final MemoryAccount memory;
     private final ClockSets clockSets;
-    private final Router router;
+    final Router router;
     private final Expander expander;
     private final CountingPlan counting;
     private final SetRepair repair;
@@ -91,6 +91,10 @@ final class ClockSetShards implements MemoryShards {
     private @Nullable MemoryAccount backwardMemory;
 
     private BitSet owned = new BitSet();
+
+    /** The shards that it had when it last expanded. To drop those of a repair that was cut short does not end its log. */
+    private BitSet searchedIn = new BitSet();
+
 
     /** Closing it closes the account. */
     ClockSetShards(
@@ -155,9 +159,8 @@ final class ClockSetShards implements MemoryShards {
             gained.andNot(owned);
         }
         gained.stream().map(ShardFunction::groupOf).forEach(store.changes::noteGroup);
-        owned.andNot(map.shardsOf(self));
-        router.log.assign(map, regrouped || !owned.isEmpty(), !gained.isEmpty());
         owned = map.shardsOf(self);
+        router.log.assign(map, regrouped || !searchedIn.stream().allMatch(owned::get), !gained.isEmpty());
         seeds.assign(map, self);
     }
 
@@ -274,6 +277,7 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public boolean expand() {
         router.endRepair();
+        searchedIn = owned;
         // By now all the markings that were moved or restored have arrived.
         seeds.takeUnsown().forEach(this::sow);
         team.resize(threads);

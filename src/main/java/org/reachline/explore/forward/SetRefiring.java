@@ -21,7 +21,7 @@ final class SetRefiring {
     private final VisitedCursor cursor;
     private final boolean[] hasLostShards = new boolean[ShardFunction.GROUPS];
 
-    SetRefiring(MarkingStore store, Expander expander, Router router, BitSet lost, int checkpointsBack) {
+    SetRefiring(MarkingStore store, Expander expander, Router router, BitSet lost) {
         graph = expander.graph;
         this.store = store;
         this.expander = expander;
@@ -32,8 +32,7 @@ final class SetRefiring {
                 store,
                 graph.codec(),
                 group -> lost.nextClearBit(group * ShardFunction.SHARDS_PER_GROUP)
-                        < (group + 1) * ShardFunction.SHARDS_PER_GROUP,
-                checkpointsBack);
+                        < (group + 1) * ShardFunction.SHARDS_PER_GROUP);
     }
 
     /** Fires the steps of a few markings, and returns the work. That is 0 if none was left. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.SenderLog;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
+import org.slf4j.LoggerFactory;
 
 /**
  * One owner's part in a {@link org.reachline.explore.shard.ShardRepair} of sets. It sends the successors in the lost shards again from its
@@ -46,12 +47,16 @@ final class SetRepair {
 
     void refire(int checkpointsBack) {
         // What led from an earlier checkpoint to the shards that it has just loaded was sent by another owner.
-        router.log.keepLatest(checkpointsBack);
-        Optional<Deque<byte[]>> logged = router.log.since(checkpointsBack, lost);
+        router.log.returnTo(checkpointsBack);
+        store.changes.returnTo(checkpointsBack);
+        Optional<Deque<byte[]>> logged = router.log.since(1, lost);
         unreplayed = logged.orElseGet(ArrayDeque::new);
         refiring = lost.isEmpty() || logged.isPresent()
                 ? null
-                : new SetRefiring(store, expander, router, lost, checkpointsBack);
+                : new SetRefiring(store, expander, router, lost);
+        if (refiring != null) {
+            LoggerFactory.getLogger(SetRepair.class).debug("no log reaches back to the checkpoint, so steps are fired again");
+        }
     }
 
     /** Sends one batch again, or fires the steps of a few markings. Returns the work, for which a batch counts as much as it has bytes. */

@@ -54,7 +54,11 @@ public final class SenderLog {
         this.roomBytes = roomBytes;
     }
 
-    /** The owner has a new map, and its next batches refer to no earlier one. */
+    /**
+     * The owner has a new map, and its next batches refer to no earlier one.
+     *
+     * @param losesShards whether it gives up any in which it may have kept successors
+     */
     public void assign(ShardMap next, boolean losesShards, boolean gainsShards) {
         keepLatest(losesShards || gainedShards ? 0 : PERIODS);
         gainedShards = gainsShards;
@@ -119,6 +123,18 @@ public final class SenderLog {
     /** Whether it vouches for the last checkpoint that was noted. */
     public boolean isWhole() {
         return !periods.isEmpty() && !gainedShards;
+    }
+
+    /**
+     * Makes a checkpoint the last that was noted, and forgets all others. If it cannot vouch for that one, it vouches for none.
+     *
+     * @param checkpointsBack is 1 for the last that was noted
+     */
+    public void returnTo(int checkpointsBack) {
+        keepLatest(checkpointsBack > periods.size() ? 0 : checkpointsBack);
+        while (periods.size() > 1) {
+            periods.getFirst().addAll(periods.removeLast());
+        }
     }
 
     /** Keeps only so many periods. */

@@ -41,7 +41,7 @@ public interface ShardRepair {
      * When they have settled after that too, each owner's counts are those of the states that it holds.
      *
      * @param checkpointsBack which of the {@link #noteCheckpoint noted} checkpoints the lost shards are from, where 1 is the last, or else {@link
-     *     #NO_CHECKPOINT}. States that were expanded before it may be left out.
+     *     #NO_CHECKPOINT}. States that were expanded before it may be left out. From now on it counts as the last and only one that was noted.
      */
     void refire(int checkpointsBack);
 

@@ -3,6 +3,7 @@ package org.reachline.explore.tables;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.symbolic.StateSets;
@@ -29,6 +30,14 @@ public final class RecentChanges {
         int bitOf(long hash) {
             return (int) (HashCommon.mix(hash) >>> Integer.SIZE) & (markings.length * Long.SIZE - 1);
         }
+
+        /** Adds the changes of a period that has at most as many bits. Both numbers are powers of two. */
+        void include(Period other) {
+            for (int word = 0; word < markings.length; word++) {
+                markings[word] |= other.markings[word % other.markings.length];
+            }
+            groups.or(other.groups);
+        }
     }
 
     RecentChanges(MemoryAccount memory) {
@@ -43,6 +52,19 @@ public final class RecentChanges {
         int words = Integer.highestOneBit(
                 Math.clamp(2 * markings / MARKINGS_PER_WORD, FEWEST_WORDS, Integer.MAX_VALUE / Long.SIZE));
         periods.addFirst(new Period(memory.newLongs(words), new BitSet()));
+    }
+
+    /** Makes a checkpoint the last that was noted, and forgets all others. If it knows nothing of that one, any marking may have changed. */
+    public void returnTo(int checkpointsBack) {
+        int kept = checkpointsBack > periods.size() ? 0 : checkpointsBack;
+        while (periods.size() > kept) {
+            memory.free(periods.removeLast().markings());
+        }
+        periods.sort(Comparator.comparingInt(period -> -period.markings().length));
+        while (periods.size() > 1) {
+            periods.getFirst().include(periods.getLast());
+            memory.free(periods.removeLast().markings());
+        }
     }
 
     /** Any marking of a group may have changed, here or with another owner. */
@@ -63,18 +85,13 @@ public final class RecentChanges {
         }
     }
 
-    /** Whether a marking may have changed since a checkpoint, where 1 is the last that was noted. */
-    boolean mayHaveChanged(int checkpointsBack, int group, long hash) {
-        if (checkpointsBack > periods.size()) {
+    /** Whether a marking may have changed since the last checkpoint that was noted. */
+    boolean mayHaveChanged(int group, long hash) {
+        if (periods.isEmpty()) {
             return true;
         }
-        for (int index = 0; index < checkpointsBack; index++) {
-            Period period = periods.get(index);
-            int bit = period.bitOf(hash);
-            if (period.groups().get(group) || (period.markings()[bit / Long.SIZE] & 1L << bit) != 0) {
-                return true;
-            }
-        }
-        return false;
+        Period period = periods.getFirst();
+        int bit = period.bitOf(hash);
+        return period.groups().get(group) || (period.markings()[bit / Long.SIZE] & 1L << bit) != 0;
     }
 }

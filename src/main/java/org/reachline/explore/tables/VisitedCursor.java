@@ -18,7 +18,6 @@ public final class VisitedCursor {
     private final MarkingStore store;
     private final MarkingCodec codec;
     private final IntPredicate wantedGroups;
-    private final int checkpointsBack;
     private final Deque<RecordQueue> queues;
 
     // The tables of the present group, and the cells that each had when the cursor began on it.
@@ -30,10 +29,9 @@ public final class VisitedCursor {
     private int slot;
     private int record;
 
-    /** It may leave out the groups that are not wanted, and the markings that have no {@link RecentChanges} since some checkpoint. */
-    public VisitedCursor(MarkingStore store, MarkingCodec codec, IntPredicate wantedGroups, int checkpointsBack) {
+    /** It may leave out the groups that are not wanted, and the markings that have no {@link RecentChanges} since the last checkpoint. */
+    public VisitedCursor(MarkingStore store, MarkingCodec codec, IntPredicate wantedGroups) {
         this.codec = codec;
-        this.checkpointsBack = checkpointsBack;
         this.store = store;
         this.wantedGroups = wantedGroups;
         queues = new ArrayDeque<>(store.frontier.queues());
@@ -74,7 +72,7 @@ public final class VisitedCursor {
     }
 
     private boolean mayHaveChanged(int ofGroup, int[] markings, int at) {
-        return store.changes.mayHaveChanged(checkpointsBack, ofGroup, codec.hash(markings, at));
+        return store.changes.mayHaveChanged(ofGroup, codec.hash(markings, at));
     }
 
     private boolean hasTable() {

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.shard.SenderLog;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.ShardRepair;
@@ -128,13 +129,41 @@ class SenderLogTest {
             }
         }
 
-        assertThat(Owners.tally(group.owners)
-                        .toShare(LOOP.model()
-                                .configurations()
-                                .getFirst()
-                                .transitions()
-                                .size()))
-                .isEqualTo(EXPECTED);
+        assertThat(group.share()).isEqualTo(EXPECTED);
+    }
+
+    /** To fire all steps again can take longer than the time to the next fault, and the search would then never end. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void theLogsOutlastFaultsThatCutCheckpointsAndRepairsShort(long seed) {
+        Group group = new Group(new SplittableRandom(seed));
+        group.save();
+        for (int fault = 0; fault < 4 && group.searchSome(); fault++) {
+            group.save();
+            group.searchSome();
+            group.loseOne(group.random.nextInt(OWNERS), 1, true);
+
+            assertThat(group.owners).allMatch(owner -> ((ClockSetShards) owner).router.log.isWhole());
+        }
+        while (group.searchSome()) {}
+
+        assertThat(group.share()).isEqualTo(EXPECTED);
+    }
+
+    /** Each owner's tables keep changing between checkpoints that are never committed, and it has no log. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void whatChangedBeforeACheckpointThatWasCutShortIsStillFiredAgain(long seed) {
+        Group group = new Group(new SplittableRandom(seed));
+        group.save();
+        for (int fault = 0; fault < 4 && group.searchSome(); fault++) {
+            group.save();
+            group.owners.forEach(owner -> ((ClockSetShards) owner).router.log.keepLatest(0));
+            group.loseOne(group.random.nextInt(OWNERS), 1, false);
+        }
+        while (group.searchSome()) {}
+
+        assertThat(group.share()).isEqualTo(EXPECTED);
     }
 
     /** Some owners, which are driven as a coordinator and its workers would. */
@@ -189,14 +218,19 @@ class SenderLogTest {
 
         /** The lost shards go to a new owner, or also to the others. They come from one of the last two checkpoints. */
         void loseOne() {
-            int victim = random.nextInt(OWNERS);
+            loseOne(random.nextInt(OWNERS), random.nextInt(Math.min(2, checkpoints.size())), false);
+        }
+
+        /** The last {@code uncommitted} checkpoints are given up. A repair that is {@code cutShort} first gives the others some of the lost shards. */
+        void loseOne(int victim, int uncommitted, boolean cutShort) {
             BitSet lost = map().shardsOf(victim);
-            checkpoints
-                    .subList(0, random.nextInt(Math.min(2, checkpoints.size())))
-                    .clear();
+            checkpoints.subList(0, uncommitted).clear();
             List<byte[]> files = checkpoints.getFirst();
             owners.set(victim, newOwner()).close();
             noted.get(victim).clear();
+            if (cutShort) {
+                beginRepairInVain(victim, files);
+            }
             if (random.nextBoolean()) {
                 groupsOf(victim).forEach(group -> give(group, random.nextInt(OWNERS)));
             }
@@ -210,6 +244,7 @@ class SenderLogTest {
             for (int owner = 0; owner < OWNERS; owner++) {
                 int index = noted.get(owner).indexOf(files);
                 repair(owner).refire(index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1);
+                noted.set(owner, new ArrayList<>(index < 0 ? List.of() : List.of(files)));
             }
             while (!owners.stream().filter(Shards::settle).toList().isEmpty()) {
                 // The rest of a log refers to sets that a collection must keep.
@@ -217,6 +252,37 @@ class SenderLogTest {
                 deliver();
             }
             deliver();
+        }
+
+        /** The owners load the lost shards, and then drop them as at a further fault. */
+        private void beginRepairInVain(int victim, List<byte[]> files) {
+            ShardMap before = map();
+            short[] shared = deal.clone();
+            before.shardsOf(victim).stream()
+                    .forEach(shard -> shared[shard] = (short) (ShardFunction.groupOf(shard) % OWNERS));
+            for (int owner = 0; owner < OWNERS; owner++) {
+                owners.get(owner).assign(new ShardMap(new byte[0], shared), owner);
+                repair(owner).beginRepair(before.shardsOf(victim));
+            }
+            files.forEach(repair(victim)::restoreLost);
+            deliver();
+            owners.set(victim, newOwner()).close();
+            for (int owner = 0; owner < OWNERS; owner++) {
+                repair(owner).resume();
+                owners.get(owner).assign(before, owner);
+                while (owners.get(owner).hasOutgoing()) {
+                    owners.get(owner).drain((_, _) -> {});
+                }
+            }
+        }
+
+        Share share() {
+            return Owners.tally(owners)
+                    .toShare(LOOP.model()
+                            .configurations()
+                            .getFirst()
+                            .transitions()
+                            .size());
         }
 
         /** Each owner takes the index by which another's logged batches name their sender. */

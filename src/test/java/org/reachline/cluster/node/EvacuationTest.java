@@ -98,6 +98,20 @@ class EvacuationTest {
         assertThat(large.attempts).hasSize(3);
     }
 
+    @Test
+    void aGroupThatHasJustDroppedASlowMemberStillLeavesOneThatIsBeingStopped() {
+        Simulation large = Simulation.settled(22);
+        large.submit("ann", options(16), List.of(SimulatedTask.of(0, 1e9)));
+        large.time.pass(15_000);
+        setSpeed(large.node(large.attempts.getLast().spec.members().getLast().peer()), 0.3);
+        large.time.pass(4_000);
+        large.node(large.attempts.getLast().spec.members().getLast().peer()).announceStop();
+
+        large.time.pass(3_000);
+
+        assertThat(large.attempts).hasSize(3);
+    }
+
     @ParameterizedTest
     @CsvSource({"6, 1", "14, 2"})
     void aSpreadSearchBearsAMildSlowSpellUnlessItLasts(int slowSeconds, int attempts) {

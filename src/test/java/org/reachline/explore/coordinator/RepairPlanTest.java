@@ -12,6 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.explore.message.FileRange;
+import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.group.SearchSession;
@@ -50,6 +54,29 @@ class RepairPlanTest {
         assertThat(planWith(List.of(new CheckpointId(3, 1)), 0).checkpoint()).isEmpty();
     }
 
+    /** Under another function or encoding, the states of a lost shard may lie in any owner's files. */
+    @ParameterizedTest
+    @CsvSource({"false, false, 1", "true, false, 4", "false, true, 4"})
+    void onlyACheckpointThatNumbersShardsAlikeIsReadInPart(boolean otherFunction, boolean otherEncoding, int files) {
+        byte[] function = otherFunction ? ShardMap.functionForFreeOwners() : new byte[0];
+        short[] owners = new short[ShardMap.SHARDS];
+        IntStream.range(0, owners.length).forEach(shard -> owners[shard] = (short) (shard * 4 / owners.length));
+        Manifest saved = manifestOf(otherEncoding ? new byte[] {7} : new byte[0], function, 0, 0)
+                .savedBy(ID, new WaveOrder.Assign(1, WORKERS, new ShardMap(function, owners)));
+
+        assertThat(choose(List.of(ID), 0, saved).orElseThrow().files()).hasSize(files);
+    }
+
+    /** The survivors have 300 states, and have been busy for 10 s. */
+    @ParameterizedTest
+    @CsvSource({"false, 390, 5, false", "false, 410, 5, true", "true, 9000, 5, false", "true, 9000, 20, true"})
+    void aSearchGoesBackOnlyToACheckpointThatIsWellAhead(
+            boolean otherEncoding, long states, int busySeconds, boolean goesBack) {
+        Manifest saved = manifestOf(otherEncoding ? new byte[] {7} : new byte[0], new byte[0], states, busySeconds);
+
+        assertThat(choose(List.of(), 10, saved).isEmpty()).isEqualTo(goesBack);
+    }
+
     @Test
     void aNewcomerTakesAllShardsOfALightOwner() {
         assertThat(shardsAfter(planWith(List.of(ID), 1))).containsExactly(4096, 4096, 4096, 4096);
@@ -81,8 +108,20 @@ class RepairPlanTest {
         });
     }
 
-    /** The last of four owners is lost, after the search has been busy for some time. */
+    /** Returns a checkpoint with one file of each worker. */
+    private static Manifest manifestOf(byte[] encoding, byte[] function, long states, int busySeconds) {
+        List<FileRange> ranges = new ArrayList<>();
+        WORKERS.forEach(worker -> ranges.add(new FileRange(ID.snapshotPrefix(worker.number()), 0, 1, List.of(NODE))));
+        long busyNanos = TimeUnit.SECONDS.toNanos(busySeconds);
+        return new Manifest(ranges, List.of(), encoding, function, states, 0, List.of(), 0, 0, busyNanos, false);
+    }
+
     private static RepairPlan planWith(List<CheckpointId> contained, int busySeconds) {
+        return choose(contained, busySeconds, SAVED.manifest()).orElseThrow();
+    }
+
+    /** The last of four owners is lost, after the search has been busy for some time. */
+    private static Optional<RepairPlan> choose(List<CheckpointId> contained, int busySeconds, Manifest saved) {
         SearchPast past = new SearchPast(
                 new SearchPast.Start(3, 0), List.of(), TimeUnit.SECONDS.toNanos(busySeconds), 0, contained);
         KeptShards.BatchCounts none = new KeptShards.BatchCounts(new int[4], new int[4], new int[4]);
@@ -97,9 +136,8 @@ class RepairPlanTest {
         return RepairPlan.choose(
                         SPACE,
                         SurvivingOwners.among(WORKERS, kept).orElseThrow(),
-                        Optional.of(SAVED),
-                        ReaderPatience.ENDLESS)
-                .orElseThrow();
+                        Optional.of(new Checkpoints.Saved(POINTER, saved)),
+                        ReaderPatience.ENDLESS);
     }
 
     /** Returns how many shards each owner has, once a newcomer has joined. */

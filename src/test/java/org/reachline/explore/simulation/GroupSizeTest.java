@@ -22,6 +22,8 @@ class GroupSizeTest {
             configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter  instance d : Counter }
             """));
 
+    private static final int GRID_STATES = 14 * 14 * 14 * 14;
+
     /** Simulated work takes no processor time, so no group gains anything. */
     @Test
     void aGroupWithNothingToGainGivesItsNodesBack() {
@@ -39,6 +41,29 @@ class GroupSizeTest {
                     .isGreaterThan(12);
             world.awaitRightOutcome(search);
         }
+    }
+
+    /** Its states need two nodes. It first gives them back, and must then take them again. */
+    @Test
+    void aGroupWithNothingToGainStillGetsTheNodesThatItsStatesNeed() {
+        SearchSimulation world = worldOf(0, 4, Duration.ofSeconds(3).toNanos(), 0);
+        world.spreads = false;
+        world.space = world.space.demanding(3 * SimulatedSearchNode.MEMORY_BYTES / 2 / GRID_STATES);
+        Exploration search = world.startCalmly(world.peers, List.of());
+
+        world.awaitRightOutcome(search);
+
+        assertThat(world.coverage.reached).contains(Coverage.Feature.SHRANK);
+    }
+
+    @Test
+    void aSpreadSearchKeepsItsOwnersThoughTheyGainNothing() {
+        SearchSimulation world = worldOf(0, 4, Duration.ofSeconds(3).toNanos(), 0);
+        Exploration search = world.startCalmly(world.peers, List.of());
+        world.timeline.runUntil(() -> search.progress().states() > 10_000, Duration.ofHours(1));
+
+        assertThat(world.timeline.nowNanos()).isGreaterThan(2 * world.limits.gainlessNanos());
+        assertThat(world.coverage.reached).doesNotContain(Coverage.Feature.SHRANK);
     }
 
     @Test

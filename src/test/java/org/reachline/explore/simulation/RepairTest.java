@@ -444,6 +444,26 @@ class RepairTest {
         }
     }
 
+    /** A repair drops the owners' logs of states, so the next checkpoint must write them all. */
+    @Test
+    void anUntimedSearchResumesFromACheckpointThatItSavedAfterARepair() {
+        int restored = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
+            Search search = new Search(Kind.PACKED, seed);
+            search.runToPart(0.3);
+            search.lose();
+            search.goOn();
+            search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.SEARCHING);
+            search.attempt.suspend();
+            if (search.runUntil(() -> false)) {
+                search.attempt = search.world.startCalmly(search.group, List.of());
+                restored += search.world.coverage.refired.isEmpty() ? 0 : 1;
+            }
+            search.finish();
+        }
+        assertThat(restored).isPositive();
+    }
+
     /** Owners on one machine keep their rounds, and those on several leave them, which sorts all markings anew. */
     @Test
     void aSearchThatHasDividedItsStatesAnewSinceItsCheckpointKeepsItsTables() {

@@ -2,9 +2,14 @@ package org.reachline.explore.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.shard.MemoryShards;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.message.KeptShards;
@@ -42,5 +47,28 @@ class SurvivingTablesTest {
             assertThat(remade).isPositive();
             assertThat(kept.states()).isEqualTo(wentOn ? remade : 0);
         }
+    }
+
+    @Test
+    void checkpointsThatFaultsCutShortDoNotPileUpBeforeTheOneThatIsLoaded() {
+        List<Object> checkpointsBack = new ArrayList<>();
+        MemoryShards shards = Reflection.newProxy(MemoryShards.class, (_, method, arguments) -> switch (method.getName()) {
+            case "states" -> new long[1];
+            case "refire" -> checkpointsBack.add(arguments[0]);
+            default -> null;
+        });
+        SurvivingTables tables = new SurvivingTables(shards, new byte[0]);
+        tables.beginEpoch(new WaveOrder.Assign(1, List.of(), ShardMap.even(new byte[0], 1)), new BatchLinks(1, 0, 0), true);
+        tables.noteSearched();
+        CheckpointId committed = new CheckpointId(1, 1);
+        tables.noteSaved(committed);
+
+        for (int attempt = 2; attempt < 5; attempt++) {
+            tables.noteSaved(new CheckpointId(attempt, 1));
+            tables.refire(committed);
+        }
+        tables.refire(committed);
+
+        assertThat(checkpointsBack).containsExactly(2, 2, 2, 1);
     }
 }

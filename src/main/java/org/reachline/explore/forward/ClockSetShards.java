@@ -95,7 +95,6 @@ final class ClockSetShards implements MemoryShards {
     /** The shards that it had when it last expanded. To drop those of a repair that was cut short does not end its log. */
     private BitSet searchedIn = new BitSet();
 
-
     /** Closing it closes the account. */
     ClockSetShards(
             MarkingCodec codec,

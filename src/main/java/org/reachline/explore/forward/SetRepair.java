@@ -51,11 +51,10 @@ final class SetRepair {
         store.changes.returnTo(checkpointsBack);
         Optional<Deque<byte[]>> logged = router.log.since(1, lost);
         unreplayed = logged.orElseGet(ArrayDeque::new);
-        refiring = lost.isEmpty() || logged.isPresent()
-                ? null
-                : new SetRefiring(store, expander, router, lost);
+        refiring = lost.isEmpty() || logged.isPresent() ? null : new SetRefiring(store, expander, router, lost);
         if (refiring != null) {
-            LoggerFactory.getLogger(SetRepair.class).debug("no log reaches back to the checkpoint, so steps are fired again");
+            LoggerFactory.getLogger(SetRepair.class)
+                    .debug("no log reaches back to the checkpoint, so steps are fired again");
         }
     }
 

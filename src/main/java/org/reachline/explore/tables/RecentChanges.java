@@ -77,12 +77,17 @@ public final class RecentChanges {
     /** Some markings have just gained states. */
     void note(StateSets changed, MarkingCodec codec) {
         if (!periods.isEmpty()) {
-            Period present = periods.getFirst();
             for (int index = 0; index < changed.size; index++) {
-                int bit = present.bitOf(codec.hash(changed.markings, index * changed.words));
-                present.markings()[bit / Long.SIZE] |= 1L << bit;
+                noteMarking(codec.hash(changed.markings, index * changed.words));
             }
         }
+    }
+
+    /** A checkpoint has been noted. */
+    void noteMarking(long hash) {
+        Period present = periods.getFirst();
+        int bit = present.bitOf(hash);
+        present.markings()[bit / Long.SIZE] |= 1L << bit;
     }
 
     /** Whether a marking may have changed since the last checkpoint that was noted. */

@@ -114,7 +114,8 @@ final class SurvivingTables implements AutoCloseable {
         }
         int index = restored == null ? -1 : saved.indexOf(restored);
         shards.refire(index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1);
-        // Later ones were never committed. If they still counted, faults that cut two short would make every repair fire all steps again.
+        // Later ones were never committed. If they still counted, faults that cut two short would make every repair
+        // fire all steps again.
         saved.clear();
         if (index >= 0) {
             saved.add(restored);

@@ -14,17 +14,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.explore.message.FileRange;
-import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.KeptShards;
 import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.SearchPast;
 import org.reachline.explore.message.StoredFile;
+import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.model.task.Task;
 import org.reachline.platform.store.Cbor;
@@ -134,10 +134,10 @@ class RepairPlanTest {
                     owner, past, new byte[0], new byte[0], 1, owner, true, shards, shards, none, 100, 1, 0));
         }
         return RepairPlan.choose(
-                        SPACE,
-                        SurvivingOwners.among(WORKERS, kept).orElseThrow(),
-                        Optional.of(new Checkpoints.Saved(POINTER, saved)),
-                        ReaderPatience.ENDLESS);
+                SPACE,
+                SurvivingOwners.among(WORKERS, kept).orElseThrow(),
+                Optional.of(new Checkpoints.Saved(POINTER, saved)),
+                ReaderPatience.ENDLESS);
     }
 
     /** Returns how many shards each owner has, once a newcomer has joined. */

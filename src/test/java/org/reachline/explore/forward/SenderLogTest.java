@@ -65,6 +65,17 @@ class SenderLogTest {
     }
 
     @Test
+    void aReturnToACheckpointThatItHasForgottenLeavesItVouchingForNone() {
+        for (int checkpoint = 0; checkpoint < 3; checkpoint++) {
+            log.noteCheckpoint();
+        }
+
+        log.returnTo(3);
+
+        assertThat(log.since(1, EVEN.shardsOf(1))).isEmpty();
+    }
+
+    @Test
     void itKnowsABatchByTheShardsThatItsReceiverThenHad() {
         byte[][] batches = {{1}, {2}};
         short[] shifted = EVEN.owners().clone();

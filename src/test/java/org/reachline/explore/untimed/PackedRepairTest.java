@@ -1,5 +1,6 @@
 package org.reachline.explore.untimed;
 
+import static java.util.Collections.emptyIterator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.explore.forward.Owners.deliverAll;
 import static org.reachline.explore.forward.Owners.takeTurn;
@@ -107,6 +108,17 @@ class PackedRepairTest {
             group.lose(random.nextInt(OWNERS), group.map);
 
             assertThat(group.finish()).as("seed %d", seed).isEqualTo(EXPECTED);
+        }
+    }
+
+    @Test
+    void anOwnerWithTooManyStatesToCopyHasNoHistory() {
+        try (PackedHistory history = new PackedHistory(new MemoryPool(1L << 40), () -> 0)) {
+            assertThat(history.begin(0, emptyIterator(), emptyIterator())).isTrue();
+            assertThat(history.begin(1L << 30, emptyIterator(), emptyIterator()))
+                    .isFalse();
+
+            assertThat(history.beginRepair(new BitSet())).isEmpty();
         }
     }
 

@@ -8,13 +8,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.reachline.explore.message.CheckpointId;
-import org.reachline.explore.shard.MemoryShards;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.KeptShards;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.untimed.PackedSpace;
 import org.reachline.model.task.Task;
@@ -52,13 +52,15 @@ class SurvivingTablesTest {
     @Test
     void checkpointsThatFaultsCutShortDoNotPileUpBeforeTheOneThatIsLoaded() {
         List<Object> checkpointsBack = new ArrayList<>();
-        MemoryShards shards = Reflection.newProxy(MemoryShards.class, (_, method, arguments) -> switch (method.getName()) {
-            case "states" -> new long[1];
-            case "refire" -> checkpointsBack.add(arguments[0]);
-            default -> null;
-        });
+        MemoryShards shards =
+                Reflection.newProxy(MemoryShards.class, (_, method, arguments) -> switch (method.getName()) {
+                    case "states" -> new long[1];
+                    case "refire" -> checkpointsBack.add(arguments[0]);
+                    default -> null;
+                });
         SurvivingTables tables = new SurvivingTables(shards, new byte[0]);
-        tables.beginEpoch(new WaveOrder.Assign(1, List.of(), ShardMap.even(new byte[0], 1)), new BatchLinks(1, 0, 0), true);
+        tables.beginEpoch(
+                new WaveOrder.Assign(1, List.of(), ShardMap.even(new byte[0], 1)), new BatchLinks(1, 0, 0), true);
         tables.noteSearched();
         CheckpointId committed = new CheckpointId(1, 1);
         tables.noteSaved(committed);

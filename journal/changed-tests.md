@@ -176,14 +176,16 @@ revision loosens nothing, so it passes. A model that did not write the change ma
 
 ## With the promise on lost nodes restored
 
-No other model has checked these yet.
+A model that wrote none of these changes held them against 6ae53c8a. None is weaker than it was there.
 
-| Test | Change |
-|---|---|
-| `SilenceAllowanceTest` | Deleted with the longer wait that it held. `SchedulingTest` now demands that a paused member with 2 GiB is given up within 9 s. |
-| `SchedulingTest`, a paused member whose machine then dies | It is paused for 4 s, and no longer for 10, after which it would be gone anyway. The 3.3 s that follow are the same. |
-| `SimulationTest`, judging on one disk | No longer a known issue. Its node now has spares, without which no checkpoint had a second copy. The hour is the same. |
-| `RepairTest`, a suspended search | Back to its first form. Its two further seeds gave way to a test in which the only owner always leaves. |
+| Test | Change | Judgement |
+|---|---|---|
+| `SilenceAllowanceTest` | Deleted with the longer wait that it held. `SchedulingTest` now demands that a paused member with 2 GiB is given up within 9 s. | It was not there yet. Its other claim, 3 s for a machine that is gone, is in `SchedulingTest`, as are the old 8.3 s. A wait of 10 s fails the new test. |
+| `SchedulingTest`, a paused member whose machine then dies | It is paused for 4 s, and no longer for 10, after which it would be gone anyway. The 3.3 s that follow are the same. | Also newer. It ends 7.3 s into the pause, before the limit could pass it, and fails if the port is asked only once. |
+| `SimulationTest`, judging on one disk | No longer a known issue. Its node now has spares, without which no checkpoint had a second copy. The hour is the same. | The old set-up was wrong. Without spares it ends within the hour too, and fails only since the simulation demands copies on nodes that the search was not told of. The case under faults has its old seed and limit, and no mark. |
+| `RepairTest`, a suspended search | Back to its first form. Its two further seeds gave way to a test in which the only owner always leaves. | Stricter: the class has only gained lines. On other seeds that test can still fail with a right answer, if the only owner leaves. |
+
+That model changed one test's set-up itself, which no other has checked. The owners in `SenderLogTest` now forget all other checkpoints at a repair, as real ones do. Its seeds and assertions are the same.
 
 ## With four copies in a grown catalog
 

@@ -276,3 +276,63 @@ With checkpoints and repairs that took no time at all, it would still have taken
 
 The question for six separate machines: does the loop on diagrams now end under a fault every 30 s, and in how many times its calm time? It stalled only there, where a node has 2.3 GB and loads cross real links. Local nodes share their cores, and give no ratio.
 It stalled again, so a second visit asked the same of the mends below, with the same faults, and a third took the calm time.
+
+A model that had written none of this ran them, on one-core machines, with one node killed or paused for 10 s every 30 s. Each figure is one run, and the three on diagrams had different machines. **The loop on diagrams still did not end.**
+
+| The loop | Calm | Under faults | Ratio |
+|---|---|---|---|
+| By the default method, which turns to zones | 28 s | 36 s, with a kill after 12 s | 1.3 |
+| On diagrams, before the mends below | | At 3.04e10 states from 450 s until it was stopped at 580 s | |
+| On diagrams, with them | 260 s | 3.06e10 of 3.24e10 states when it was stopped at 760 s | Over 2.9 |
+
+**The first stall.** Late in the search a checkpoint takes 8 to 15 s to write and up to 7 s to copy, so faults cut two in a row short. An owner remembered only its last two checkpoints, committed or not.
+So it had forgotten the one that the next repair loaded, and fired all its steps again. That took over 20 s, and each further fault began it anew. The count of checkpoints is inferred from the times. Samples of the stacks showed the firing.
+
+| Mend | Why it is sound |
+|---|---|
+| A repair joins the periods since its checkpoint into one, in the log and in the marks of changed markings. | The later checkpoints were not committed, and no repair loads one that the survivors do not list. |
+| An owner that drops the shards of an unfinished repair keeps its log. | It has expanded nothing since it gained them, so none of its own successors lie there. |
+
+With both, no owner fired steps again in any repair of 25 faults, and repairs took 1 to 14 s, nearly all of it loading. Their gains were not measured apart.
+
+**What stopped the second run** is not mended:
+
+- A pause takes 8 s to notice, the load 4 to 12 s, and the next checkpoint most of the rest. From 400 s on the search had a few seconds of each 30, and only two checkpoints were committed.
+- Twice, at 570 and 660 s, the scheduler let the search wait 15 s until the killed node was back, though five nodes were up. Three other attempts got only four. The cause is unknown.
+- A search is cleared of blame by a further checkpoint or by 2% more states. The last 6% of this one are slow. At 728 s it was taken for what ends its nodes, kept from the members, and sent back to its checkpoint on one node.
+  The rule is what stops a search that does end its nodes, so it needs a better measure of progress, such as the processor time that the tables hold.
+
+### An untimed repair can cost more than a new start
+
+Six local nodes counted Kanban 8 in 11 s and 42 processor seconds. With one kill at 36% of the states it took 32 s and 129, and with one at 71% it took 20 s and 92.
+The repair closes the lost shards without hints, and so also finds states that the search had never reached: one grew from 42e6 to 79e6 states. It can neither save nor hand over meanwhile, so a node that got `TERM` was lost after 25 s.
+A further loss drops all that it has made. With four faults in 20 to 30 s, the last repair made 60 to 70% of the shards again and took 52 to 58 s, on busy cores.
+
+Those dropped states also counted as kept, so that the survivors seemed to be ahead of their checkpoint. They no longer count.
+By these figures a group of six should always go back to its checkpoint, and only large ones should repair. That would take back a part of the promise on lost nodes, so it is not done. A long untimed search under a fault every 30 s was not run, and probably does not end.
+
+### Trying to break the counts
+
+No wrong answer was found.
+
+| Trial | Size |
+|---|---|
+| `RepairTest` with zones that are products, packed states under a first function of 2 to 6 bits, and groups that give their nodes back | 24 new seeds |
+| Ten faults in a row that cut checkpoints and repairs short, on diagrams, zones and products | 30 new seeds, in which owners joined their logs' periods 213 times |
+| `SimulationTest`; `TurnToZonesTest` | Six tests on new seeds, at a third to half of their usual number; 120 new seeds. One floor on coverage was missed, with 3 runs for 4. |
+| Six processes with 1 to 4 kills, pauses, stops and double losses: Kanban 8, and two lines on zones, one under an exact scan | 6 runs before the mends, with the known counts or the calm answers |
+
+It also built 22 likely mistakes into today's rules, one at a time, and ran the tests that are meant for each. Eleven went unnoticed:
+
+| Mistake | Noticed now by |
+|---|---|
+| **Wrong counts:** a history outlasts a new shard function under which an owner keeps its numbers; one counts as whole though its base was too large to copy | `PackedRepairTest` |
+| **A wrong count:** a checkpoint of another function is read only in part | `RepairPlanTest` |
+| The checkpoint after an untimed repair lacks the states | `RepairTest` |
+| The two rules on when a checkpoint is ahead | `RepairPlanTest` |
+| A search with `--spread` gives its nodes back | `GroupSizeTest` |
+| A node that is being stopped is borne like a slow one | `EvacuationTest` |
+| The pilot's function is not used; a group that needs its memory still shrinks | **No test that was run.** Both cost only time. |
+| A paused node is awaited for 9.1 s | It is then still given up within 9 s of its pause. A wait of 10 s is noticed. |
+
+The simulation had never run the pilot search, since its space did not pass the call on. It does now.

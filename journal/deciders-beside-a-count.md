@@ -27,6 +27,8 @@ A lone revision of the second model now gives its deciders 9.5 s. The five minut
 A second model found the trial to be the largest cause of what tenths had lost against 0.6.0. With its compiling it doubled a lone revision of the second model, from 36 to 41 processor seconds to 62 to 75. In 130 medium revisions on three cores it took 9%, and writing the model's bytes 4%.
 So the longer head start was taken after all. The trial changes no result, and only shows verdicts early. The factory in tenths now shows them 15 s later, unless a time limit, `--fail-fast` or `--verdicts-only` asks for them.
 
+On a quiet machine of 32 cores, with the builds in turn and equal counts, the lone revision now takes 35, 37 and 39 processor seconds for 34, 35 and 37 in 0.6.0, and 15 s of wall time in both. The night of 300 medium revisions takes 490, 509 and 526 for 455, 462 and 492. That is still a tenth more, and I did not find the rest of the cause.
+
 On three cores of an overloaded machine the lone revision then took 36, 46 and 59 s, for 36 to 38 in 0.6.0: the last two lasted well over 20 s, and so met the trial. The night there gained nothing (349 s for 295), since its jobs wait for longer than that. Counting the 20 s in processor time would mend both, and is not done.
 
 `compare.py`, whose checks have one thread and so no trial, stays at 1.06 times 0.6.0. The smallest model takes 0.25 s more, half of it in the compilers, and no method has more than 0.04 s of that. The start itself is as quick as before.

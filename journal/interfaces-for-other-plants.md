@@ -68,3 +68,12 @@ After it I read the hall too, and changed four things.
 | One desk on such an interface hid that it had been served. | A lone one stays exact. | The scanners and the chutes |
 
 Its home state stays open. One switch back waits for a passing state of the diverter, and the run-out needs *some* scanner to come free on every path, which no single station's lemma says.
+
+A second plant was then held back, a welding line whose cells have two robots each. Its medium size was decided in 8 s. Its full size had **1,391 of 4,122** verdicts open after 180 s on four busy threads.
+One cell alone takes up to 4 million moves there, which a slice got only in the fourth pass. Given the line's budget in the second, 881 stay open at that time. The rest ask for progress through such cells.
+Taking a cell's robots as stations of their own might help. I did not try it.
+
+## Longer walks first, on a faulty line
+
+A tester saw that a short watchdog's further failures wait for two passes that cannot succeed. With the longer walks before the second pass, two such revisions showed 82 and 74 of 100 such failures within
+60 s, for 52. But each faulty revision would then pay about 8 s of a core, also where the line's proofs settle the rest in 2, which is 7% of a night. The order stays.

@@ -108,6 +108,8 @@ An edit that leaves every interface as it is costs half of a cold check: 3.7 to 
 
 ## Still open
 
+[A later entry](interfaces-for-other-plants.md) closes most of this.
+
 With `--verdicts-only` on eight quiet cores, one run each, the full junction was decided in 96 s, its last verdicts by a count. After 300 s the full packaging line had 170 of its 1,062
 verdicts open, and the full batch plant about 70 of 1,121.
 

@@ -46,6 +46,10 @@ final class Rungs {
             slices.forEach(slice -> addSlice(exact, slice, own, effort, rungs));
         }
         slices.forEach(slice -> addSlice(union(exact, graph.counting), slice, own, effort, rungs));
+        // A cell of several robots may cost as much as a small line. It is still the least that its own questions need.
+        if (own.cardinality() == 1 && exact.equals(own) && own.intersects(graph.composite) && !effort.hasLemmas()) {
+            rungs.add(rung("its station alone", own, own, 1, Math.max(effort.sliceWork, effort.lineWork)));
+        }
         if (effort.hasLemmas()) {
 
             slices.forEach(slice -> addSlice(union(exact, graph.composite), slice, own, effort, rungs));

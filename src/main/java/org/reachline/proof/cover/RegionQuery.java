@@ -1,6 +1,7 @@
 package org.reachline.proof.cover;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -48,7 +49,8 @@ public record RegionQuery(
 
     @Override
     public Regions answer(CoverSearch search) {
-        checkArgument(!sorted || fairness == null || fairness.lemmas().isEmpty(), "no swap is known to keep the lemmas");
+        checkArgument(
+                !sorted || fairness == null || fairness.lemmas().isEmpty(), "no swap is known to keep the lemmas");
         CoverGraph graph = search.newGraph(0, sorted ? swapsFor(search) : List.of());
         search.run(graph, _ -> 1);
         Arena arena = new Arena(graph, search);

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
@@ -336,12 +337,17 @@ class SchedulingTest {
         assertTwoTurnsAtMost(givingOneJob(9));
     }
 
+    /** It holds for some seeds. Two of the nodes are the catalog's majority. */
     @Test
     @KnownIssue(
             because = "a task may be suspended each time that the groups need a further node",
             failsWith = "the turns of a task")
     void tasksThatDoNotFitSideBySideTakeTwoTurnsAtMostWithNoNodeToSpare() {
-        assertTwoTurnsAtMost(givingOneJob(8));
+        for (long seed = 1; seed <= 10; seed++) {
+            Simulation cluster = new Simulation(seed, 8 + 2, 1, LedgerLimits.DEFAULT);
+            cluster.time.pass(3_000);
+            assertTwoTurnsAtMost(cluster);
+        }
     }
 
     private static void assertTwoTurnsAtMost(Simulation cluster) {

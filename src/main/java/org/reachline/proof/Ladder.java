@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.base.Suppliers;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,15 +123,16 @@ public final class Ladder implements Decider {
 
         /** Invariants are lemmas for the rest, so they come first. In the later passes, a hard one must not hold that up, unless it is a bound, which all else needs. */
         void pass(Effort effort) {
-            List<Runnable> work = new ArrayList<>();
+            // The first passes are cheap, and also settle warnings. The later ones may search on for minutes.
+            PassWork work = new PassWork(resources, () -> effort.hasLemmas() && board.isDecided());
             assumptions.forEach(own -> work.add(() -> own.prove(effort)));
-            doAll(work);
+            work.doAll();
             clusters.forEach(cluster -> work.add(() -> {
                 safety.prove(cluster, effort);
                 time.prove(cluster);
             }));
             if (!effort.hasLemmas() || !clusters.stream().allMatch(time::isBounded)) {
-                doAll(work);
+                work.doAll();
             }
             safety.postUnenteredModes();
             clusters.forEach(ModeCluster::reviewProgress);
@@ -154,15 +154,15 @@ public final class Ladder implements Decider {
                 // A small line answers all goals for less than their slices cost. A large one may be too large, and the
                 // largest mostly is.
                 if (!effort.hasLemmas()) {
-                    doAll(work);
+                    work.doAll();
                 }
-                addInTurns(paths.stream().map(PathProofs::provingOnSlices).toList(), work);
+                work.addInTurns(paths.stream().map(PathProofs::provingOnSlices).toList());
                 if (effort == Effort.ALL) {
                     paths.forEach(own -> work.add(own::proveTogether));
                 }
-                doAll(work);
-                addInTurns(paths.stream().map(PathProofs::provingOnLines).toList(), work);
-                doAll(work);
+                work.doAll();
+                work.addInTurns(paths.stream().map(PathProofs::provingOnLines).toList());
+                work.doAll();
             } while (!known.equals(winningEntries()) && !board.isDecided());
             safety.postUnenteredModes();
         }
@@ -171,28 +171,10 @@ public final class Ladder implements Decider {
             clusters.forEach(ModeCluster::forgetExcesses);
         }
 
-        /** The pieces of one cluster wait for the same lemmas, so those that run at once should be of different ones. */
-        private static void addInTurns(List<List<Runnable>> byCluster, List<Runnable> work) {
-            int turns = byCluster.stream().mapToInt(List::size).max().orElse(0);
-            IntStream.range(0, turns)
-                    .forEach(turn -> byCluster.stream()
-                            .filter(own -> turn < own.size())
-                            .forEach(own -> work.add(own.get(turn))));
-        }
-
         private Map<PathGoal, BitSet> winningEntries() {
             Map<PathGoal, BitSet> entries = new LinkedHashMap<>();
             pathGoals.forEach(goal -> entries.put(goal, goal.winningEntries()));
             return entries;
-        }
-
-        /** Empties the list. */
-        private void doAll(List<Runnable> work) {
-            var _ = resources.map(work, piece -> {
-                piece.run();
-                return true;
-            });
-            work.clear();
         }
     }
 }

@@ -126,10 +126,11 @@ final class ProgressProofs {
     }
 
     private boolean gains(Attempt attempt, long mostWork) {
-        List<ProgressLemma> given = lemmasFor(attempt.slice()).stream()
-                .filter(lemma -> !lemma.goal().equals(attempt.goal()) && !cluster.isWholeLine(attempt.slice()))
-                .toList();
-        if (all().stream().anyMatch(known -> settles(known, attempt)) || given.equals(tried.put(attempt, given))) {
+        if (lemmas.values().stream().anyMatch(known -> settles(known, attempt))) {
+            return false;
+        }
+        List<ProgressLemma> given = lemmasGivenTo(attempt);
+        if (given.equals(tried.put(attempt, given))) {
             return false;
         }
         Optional<ProgressLemma> found = prove(attempt, given, mostWork);
@@ -142,6 +143,15 @@ final class ProgressProofs {
                 .put(attempt, lemma)
                 .buildKeepingLast());
         return news.isPresent();
+    }
+
+    /** The whole line needs none, and without them its equal parts can be sorted. */
+    private List<ProgressLemma> lemmasGivenTo(Attempt attempt) {
+        return cluster.isWholeLine(attempt.slice())
+                ? List.of()
+                : lemmasFor(attempt.slice()).stream()
+                        .filter(lemma -> !lemma.goal().equals(attempt.goal()))
+                        .toList();
     }
 
     /** Whether a lemma holds everywhere, and so leaves an attempt with as many stations nothing to show. */
@@ -165,7 +175,7 @@ final class ProgressProofs {
     }
 
     private List<ProgressLemma> lemmasFor(Rung rung) {
-        return all().stream().filter(lemma -> lemma.helps(rung)).toList();
+        return lemmas.values().stream().filter(lemma -> lemma.helps(rung)).toList();
     }
 
     private Optional<ProgressLemma> prove(Attempt attempt, List<ProgressLemma> given, long mostWork) {
@@ -184,7 +194,7 @@ final class ProgressProofs {
         int goal = builder.signal(attempt.goal().steps()).orElseThrow();
         int state = builder.fact(_ -> attempt.goal().state(), false);
         List<Fires> operators = new ArrayList<>();
-        boolean sorted = cluster.isWholeLine(rung) && given.isEmpty();
+        boolean sorted = cluster.isWholeLine(rung);
         RegionQuery query;
         if (paths == null) {
             addSurePaths(builder, given).forEach(lemma -> operators.add(lemma.operators()));

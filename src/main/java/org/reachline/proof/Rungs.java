@@ -135,11 +135,12 @@ final class Rungs {
         if (!graph.timed && graph.composite.isEmpty()) {
             return List.of(line(new BitSet(), MANY_ZONES, Effort.SLICES.sliceWork));
         }
-        return Stream.of(
+        Rung exactBuffers = line(new BitSet(), 1, effort.lineWork);
+        return graph.deep.isEmpty()
+                ? List.of(exactBuffers)
+                : List.of(
                         rung(ON_INTERFACES, without(graph.counting, graph.deep), graph.stations, 1, effort.lineWork),
-                        line(new BitSet(), 1, effort.lineWork))
-                .skip(graph.deep.isEmpty() ? 1 : 0)
-                .toList();
+                        exactBuffers);
     }
 
     /** Returns those, and then the others that have all stations. */

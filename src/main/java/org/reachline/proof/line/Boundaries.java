@@ -183,10 +183,7 @@ public final class Boundaries {
      * number has few values of it, and rules out all markings that disagree.
      */
     private void observePartsAway(Trigger trigger) {
-        ModeOfLine first = line.modes().stream()
-                .filter(mode -> mode.stations().get(trigger.station))
-                .findFirst()
-                .orElseThrow();
+        ModeOfLine first = line.mode(line.firstModeWith(trigger.station));
         if (line.isCounting(line.stations().get(trigger.station))) {
             List<Transition> all = first.net().transitions();
             all.get(first.transitionsOf().get(trigger.station).get(trigger.position)).takes().stream()
@@ -203,19 +200,16 @@ public final class Boundaries {
     /** Takes the triggers that one input has. */
     private void observeReadiness(List<Trigger> triggers) {
         int station = triggers.getFirst().station;
-        IntStream.range(0, line.modes().size())
-                .filter(mode -> line.mode(mode).stations().get(station))
-                .limit(1)
-                .mapToObj(mode -> Logic.join(
-                        false,
-                        triggers.stream()
-                                .map(trigger -> line.mode(mode)
-                                        .transitionsOf()
-                                        .get(station)
-                                        .get(trigger.position))
-                                .map(index -> line.hasTokens(mode, index).whole())
-                                .toList()))
-                .filter(ready -> ready.places().findAny().isPresent())
-                .forEach(ready -> observables.get(station).add(Boundary.positive(ready)));
+        int mode = line.firstModeWith(station);
+        List<Integer> transitions = line.mode(mode).transitionsOf().get(station);
+        Formula ready = Logic.join(
+                false,
+                triggers.stream()
+                        .map(trigger -> line.hasTokens(mode, transitions.get(trigger.position))
+                                .whole())
+                        .toList());
+        if (ready.places().findAny().isPresent()) {
+            observables.get(station).add(Boundary.positive(ready));
+        }
     }
 }

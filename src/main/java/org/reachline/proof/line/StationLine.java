@@ -216,6 +216,14 @@ public final class StationLine {
         return modes.get(index);
     }
 
+    /** Returns the index of the first mode that has a station. */
+    int firstModeWith(int station) {
+        return IntStream.range(0, modes.size())
+                .filter(mode -> mode(mode).stations().get(station))
+                .findFirst()
+                .orElseThrow();
+    }
+
     public List<LineSwitch> switches() {
         return switches;
     }

@@ -83,7 +83,7 @@ final class Attempts {
     }
 
     private void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable, boolean guest) {
-        boolean hasTables = run.freeTablesOutside(seats);
+        boolean hasTables = run.freeTablesOutside(seats, fleet);
         Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
         List<Peer> spares = fleet.spares(seats, usable, run.task.name().hashCode() + run.retries.turn());
@@ -140,7 +140,7 @@ final class Attempts {
             }
             attempt.reviewCheckpointTime();
             runs.forecasts.noteProgress(attempt.run.task, attempt.progress.cpuMillis());
-            attempt.run.noteStates(attempt.progress.states());
+            attempt.run.noteProgress(attempt.progress, attempt.cores());
             attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {
                 stop(attempt, "stopped");

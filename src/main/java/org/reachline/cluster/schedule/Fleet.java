@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.Heartbeats;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -73,7 +74,12 @@ final class Fleet {
     private int expectedNodes;
     private long expectedUntilMillis = Long.MIN_VALUE;
 
-    private record Missing(Peer peer, long memoryBytes, long untilMillis) {}
+    /** {@code orders} are for the node's return. */
+    private record Missing(Peer peer, long memoryBytes, long untilMillis, List<LeaderOrder> orders) {
+        Missing(Peer peer, long memoryBytes, long untilMillis) {
+            this(peer, memoryBytes, untilMillis, new ArrayList<>());
+        }
+    }
 
     Fleet(Peer leader, boolean local) {
         this.leader = leader;
@@ -230,7 +236,8 @@ final class Fleet {
         usableUntilMillis = Long.MIN_VALUE;
         hosts.put(host.peer().name(), host);
         shield.noteJoined(host);
-        missing.remove(host.peer().name());
+        Optional.ofNullable(missing.remove(host.peer().name()))
+                .ifPresent(node -> node.orders().forEach(host::send));
         lostAtMillis.remove(host.peer().name());
         host.catalogMember = isMember(host);
         reviewBuilds();
@@ -252,6 +259,13 @@ final class Fleet {
         missing.values().removeIf(node -> nowMillis >= node.untilMillis());
         missing.put(name, new Missing(host.peer(), host.memoryBytes(), nowMillis + RETURN_MILLIS));
         return host;
+    }
+
+    /** Sends an order now, or when a missing node returns. One that was only paused or cut off still holds all that it had. */
+    void sendOnceThere(Peer node, LeaderOrder order) {
+        find(node.name()).ifPresent(host -> host.send(order));
+        Optional.ofNullable(missing.get(node.name()))
+                .ifPresent(absent -> absent.orders().add(order));
     }
 
     private void reviewBuilds() {

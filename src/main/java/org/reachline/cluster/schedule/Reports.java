@@ -12,6 +12,7 @@ import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.explore.Assignment;
 
 /** Acts on what the workers report of their jobs and attempts. During a {@link Takeover} it holds back what must wait for the other nodes. */
 final class Reports {
@@ -169,8 +170,7 @@ final class Reports {
         switch (report) {
             case Report.Running(AttemptSpec spec) -> {
                 if (!takeover.underWay || takeover.hasStarted(spec.task().run()) || !takeOver(host, spec)) {
-                    // If it has only lost a member, the next attempt can use its tables.
-                    host.send(new LeaderOrder.InterruptAttempt(spec.runName(), spec.number()));
+                    dismiss(host, spec);
                 }
             }
             case Report.Commit commit -> {
@@ -187,6 +187,18 @@ final class Reports {
             case Report.AttemptEnded ended ->
                 ofCurrent(ended.run(), ended.attempt(), report, attempt -> attempts.ended(attempt, ended.ending()));
         }
+    }
+
+    /** Ends an attempt that cannot go on. The next can use the tables of the members that are here, unless it has begun without them. */
+    private void dismiss(WorkerHost coordinator, AttemptSpec spec) {
+        LeaderOrder drop = new LeaderOrder.DropAttempt(spec.runName(), spec.number());
+        boolean passedOver = attempts.all().stream()
+                .anyMatch(next -> next.runName().equals(spec.runName()) && !coordinator.attempts.containsKey(next));
+        coordinator.send(passedOver ? drop : new LeaderOrder.InterruptAttempt(spec.runName(), spec.number()));
+        spec.members().stream()
+                .map(Assignment.Member::peer)
+                .filter(member -> fleet.find(member.name()).isEmpty())
+                .forEach(member -> fleet.sendOnceThere(member, drop));
     }
 
     private void ofCurrent(String run, long number, Report.OfAttempt report, Consumer<Attempt> action) {

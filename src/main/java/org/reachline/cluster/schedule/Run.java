@@ -18,6 +18,7 @@ import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
 
 /** The work of one method on a task, over all its attempts. */
 final class Run {
@@ -29,9 +30,6 @@ final class Run {
 
     /** The disk adds about so many times what a search takes in memory. */
     private static final int DISK_TIME_PER_MEMORY_TIME = 2;
-
-    /** Reports come at intervals, so a search is further than another only if it has this part more. */
-    private static final int LEAST_GAIN_DIVISOR = 50;
 
     final AwaitedTask task;
     final int lane;
@@ -65,10 +63,7 @@ final class Run {
     /** Whether those nodes were told to keep the tables of that attempt, and no further one has begun. */
     private boolean keepsTables;
 
-    /** The most states that it had at any fault that left it tables, or 0. */
-    private long statesAtFault;
-
-    private boolean awaitsFurtherStates;
+    private final FurthestFault furthestFault = new FurthestFault();
 
     private boolean needsMembers;
 
@@ -126,37 +121,35 @@ final class Run {
     /** Its attempt is ending with so many states, and the members keep their tables. */
     void keepTables(long states) {
         keepsTables = true;
-        statesAtFault = Math.max(statesAtFault, states);
-        awaitsFurtherStates = statesAtFault > 0;
+        furthestFault.note(states);
     }
 
     /**
      * A search that goes on with its tables needs no checkpoint to get further. Once it is beyond all earlier attempts, their ends are no longer held against it,
      * unless a node broke down.
      */
-    void noteStates(long states) {
-        if (awaitsFurtherStates
-                && states - statesAtFault > statesAtFault / LEAST_GAIN_DIVISOR
-                && !suspicion.endedANode()) {
-            awaitsFurtherStates = false;
+    void noteProgress(Progress progress, int cores) {
+        if (!suspicion.endedANode() && furthestFault.isOvertakenBy(progress, cores)) {
             suspicion.progressed();
             retries.forgetBreaks();
         }
     }
 
-    /** Whether a node's memory may hold tables that its next attempt would go on with. */
+    /** Whether a node's memory may hold tables that its next attempt would go on with. A node that was only cut off has them in its next session too. */
     boolean hasTablesOn(WorkerHost host) {
-        return keepsTables && formerHosts.contains(host);
+        return keepsTables
+                && formerHosts.stream().anyMatch(former -> former.peer().equals(host.peer()));
     }
 
     /** Its next attempt is about to begin on some seats, so the tables on other nodes are of no use. Returns whether any were kept. */
-    boolean freeTablesOutside(List<AttemptSeat> seats) {
+    boolean freeTablesOutside(List<AttemptSeat> seats, Fleet fleet) {
         boolean kept = keepsTables;
         if (keepsTables) {
-            Set<WorkerHost> group = seats.stream().map(AttemptSeat::host).collect(Collectors.toSet());
+            Set<Peer> group = seats.stream().map(seat -> seat.host().peer()).collect(Collectors.toSet());
             formerHosts.stream()
-                    .filter(host -> !group.contains(host))
-                    .forEach(host -> host.send(new LeaderOrder.DropAttempt(task.name(), lastAttempt)));
+                    .map(WorkerHost::peer)
+                    .filter(node -> !group.contains(node))
+                    .forEach(node -> fleet.sendOnceThere(node, new LeaderOrder.DropAttempt(task.name(), lastAttempt)));
         }
         keepsTables = false;
         return kept;

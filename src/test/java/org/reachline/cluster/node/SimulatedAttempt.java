@@ -96,9 +96,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
         startedMillis = simulation.time.nowMillis();
         checkpointedMillis = startedMillis;
         checkpointMillis = spec.task().options().checkpointMillis();
-        Count resumed = log.entries().isEmpty()
-                ? new Count(0, 0, 0)
-                : Cbor.read(log.entries().getFirst(), Count.class);
+        Count resumed = countAtStart();
         resumedStates = resumed.states();
         searchedMillis = resumed.searchedMillis();
         states = resumedStates;
@@ -112,6 +110,16 @@ final class SimulatedAttempt implements Engine.Coordinator {
                 Phase.RESTORING,
                 resumedStates > 0 ? simulation.restoringMillis + group.wireMillis(states * task.bytesPerState()) : 0.0);
         scheduleStep();
+    }
+
+    private Count countAtStart() {
+        if (simulation.keptStates != null && !simulation.attempts.isEmpty()) {
+            SimulatedAttempt last = simulation.attempts.getLast();
+            return new Count(0, simulation.keptStates.applyAsLong(last.states), last.searchedMillis);
+        }
+        return log.entries().isEmpty()
+                ? new Count(0, 0, 0)
+                : Cbor.read(log.entries().getFirst(), Count.class);
     }
 
     boolean running() {

@@ -99,6 +99,12 @@ final class SimulatedEngine implements Engine {
     @Override
     public void abort(String run, long attempt) {
         keeping.remove(attempt);
+        life.node().leftTableBytes.remove(attempt);
+    }
+
+    @Override
+    public void interrupt(String run, long attempt) {
+        keeping.remove(attempt);
     }
 
     @Override
@@ -118,7 +124,11 @@ final class SimulatedEngine implements Engine {
 
     @Override
     public long usedMemoryBytes() {
-        return life.usedBytes() + life.node().furtherUsedBytes;
+        return life.usedBytes()
+                + life.node().furtherUsedBytes
+                + life.node().leftTableBytes.values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
     }
 
     @Override

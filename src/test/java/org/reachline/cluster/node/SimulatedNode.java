@@ -35,6 +35,9 @@ final class SimulatedNode {
     /** What it tells the leader that it holds, beyond the states of its attempts. */
     long furtherUsedBytes;
 
+    /** The memory of the tables that ended attempts have left it, by their numbers. It holds them until it is told to drop them. */
+    final Map<Long, Long> leftTableBytes = new HashMap<>();
+
     boolean diskHangs;
     boolean heapFull;
     long freeDiskBytes = Long.MAX_VALUE;

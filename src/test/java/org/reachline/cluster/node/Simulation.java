@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.reachline.check.plan.LineShape;
@@ -73,6 +74,9 @@ final class Simulation {
 
     /** Whether an attempt that is suspended gets its last checkpoint saved. */
     boolean handingOver = true;
+
+    /** Gives the states with which a search goes on, from those of its last attempt. If it is null, a search goes back to its checkpoint. */
+    LongUnaryOperator keptStates;
 
     /** Whether either method may answer a task that has a time to compose. Otherwise it composes first and searches then. */
     boolean racing;

@@ -121,12 +121,25 @@ public final class Ladder implements Decider {
                     .values());
         }
 
-        /** Invariants are lemmas for the rest, so they come first. In the later passes, a hard one must not hold that up, unless it is a bound, which all else needs. */
         void pass(Effort effort) {
             // The first passes are cheap, and also settle warnings. The later ones may search on for minutes.
             PassWork work = new PassWork(resources, () -> effort.hasLemmas() && board.isDecided());
             assumptions.forEach(own -> work.add(() -> own.prove(effort)));
             work.doAll();
+            beginSafety(effort, work);
+            safety.postUnenteredModes();
+            clusters.forEach(ModeCluster::reviewProgress);
+            addWaits(effort, work);
+            Map<PathGoal, BitSet> known;
+            do {
+                known = winningEntries();
+                provePaths(known, effort, work);
+            } while (!known.equals(winningEntries()) && !board.isDecided());
+            safety.postUnenteredModes();
+        }
+
+        /** Invariants are lemmas for the rest, so they come first. In the later passes, a hard one must not hold that up, unless it is a bound, which all else needs. */
+        private void beginSafety(Effort effort, PassWork work) {
             clusters.forEach(cluster -> work.add(() -> {
                 safety.prove(cluster, effort);
                 time.prove(cluster);
@@ -134,37 +147,35 @@ public final class Ladder implements Decider {
             if (!effort.hasLemmas() || !clusters.stream().allMatch(time::isBounded)) {
                 work.doAll();
             }
-            safety.postUnenteredModes();
-            clusters.forEach(ModeCluster::reviewProgress);
+        }
+
+        private void addWaits(Effort effort, PassWork work) {
             Supplier<ModeCluster> union = Suppliers.memoize(() -> ModeCluster.unionOf(clusters));
             for (WaitFamily family : WaitFamily.allOpen(board)) {
                 (family.isLocal() ? clusters : List.of(union.get()))
                         .forEach(cluster -> work.add(() -> new WaitProof(board, cluster, family).prove(effort, time)));
             }
-            Map<PathGoal, BitSet> known;
-            do {
-                known = winningEntries();
-                Map<PathGoal, BitSet> goals = known;
-                List<PathProofs> paths = clusters.stream()
-                        .map(cluster -> new PathProofs(cluster, goals, time, effort))
-                        .toList();
-                if (effort != Effort.ALL) {
-                    paths.forEach(own -> work.add(own::proveTogether));
-                }
-                // A small line answers all goals for less than their slices cost. A large one may be too large, and the
-                // largest mostly is.
-                if (!effort.hasLemmas()) {
-                    work.doAll();
-                }
-                work.addInTurns(paths.stream().map(PathProofs::provingOnSlices).toList());
-                if (effort == Effort.ALL) {
-                    paths.forEach(own -> work.add(own::proveTogether));
-                }
-                work.doAll();
-                work.addInTurns(paths.stream().map(PathProofs::provingOnLines).toList());
-                work.doAll();
-            } while (!known.equals(winningEntries()) && !board.isDecided());
-            safety.postUnenteredModes();
+        }
+
+        /** Also does the work that has been added before. */
+        private void provePaths(Map<PathGoal, BitSet> goals, Effort effort, PassWork work) {
+            List<PathProofs> paths = clusters.stream()
+                    .map(cluster -> new PathProofs(cluster, goals, time, effort))
+                    .toList();
+            Runnable addLines = () -> paths.forEach(own -> work.add(own::proveTogether));
+            Runnable addSlices = () -> work.addInTurns(
+                    paths.stream().map(PathProofs::provingOnSlices).toList());
+            // A small line answers all goals for less than their slices cost. A large one may be too large, and the
+            // largest mostly is.
+            List<Runnable> order = switch (effort) {
+                case SLICES, LINE -> List.of(addLines, work::doAll, addSlices);
+                case LEMMAS, LARGE_LINE -> List.of(addLines, addSlices);
+                case ALL -> List.of(addSlices, addLines);
+            };
+            order.forEach(Runnable::run);
+            work.doAll();
+            work.addInTurns(paths.stream().map(PathProofs::provingOnLines).toList());
+            work.doAll();
         }
 
         void forgetExcesses() {

@@ -247,10 +247,10 @@ final class ModeCluster {
     CoverBuilder newCover(Rung rung, Reads reads, Lemmas granted) {
         BitSet exact = (BitSet) rung.stations().clone();
         Map<Integer, StationInterface> faces = new HashMap<>();
+        Supplier<List<Boundary>> seen = Suppliers.memoize(() -> boundariesOn(rung, reads));
         rung.stations().stream()
                 .filter(station -> !rung.exact().get(station))
-                .forEach(station -> interfaceOf(
-                                boundariesOn(rung, reads).get(station).showing(reads, line), granted)
+                .forEach(station -> interfaceOf(seen.get().get(station).showing(reads, line), granted)
                         .ifPresent(face -> faces.put(station, rung.isTimeless() ? face.withoutTimes() : face)));
         faces.keySet().forEach(exact::clear);
         if (faces.values().stream().anyMatch(StationInterface::relaysEvents)

@@ -73,6 +73,21 @@ A second plant was then held back, a welding line whose cells have two robots ea
 One cell alone takes up to 4 million moves there, which a slice got only in the fourth pass. Given the line's budget in the second, 881 stay open at that time. The rest ask for progress through such cells.
 Taking a cell's robots as stations of their own might help. I did not try it.
 
+## A plant that stays held back
+
+A model that had not read the proofs wrote a helium leak-test line: a press, a shuttle, and three chambers that share a pump and a spectrometer, in 40 modes. **Nothing was tuned on it.**
+On four busy threads, **365 of its 1,741 verdicts** were open after the 60 s that a faulty line gets. The walks had found a true fault of its design: the valve block can starve a chamber.
+Without that requirement, 307 of 1,641 were open after 3 minutes. All invariants, required events and deadlines within a station were proved in the first seconds. Open are `live`, the home state and one deadline across the line.
+
+I then read its log, to see whether order or budget would be enough. They are not.
+
+| Tried, on one product's eight modes | Result |
+|---|---|
+| All passes, for 400 s on three threads | No slice shows progress. One with the shuttle, both valve blocks and all five stations behind them has 0.8 million markings and still loses its game. |
+| The whole line first, with 22 times the budget | Its search for paths had not ended after 4 minutes on a busy machine. It has no symmetry, since the shuttle's way to each chamber takes another time. |
+
+So such a plant needs a rule that we lack, probably one for a resource that is granted in any order. The same log gives one earlier change's gain alone: a single hull within a wait took 7.4 million moves where 16 zones took 16.5 million, and its bound was 0.1% looser.
+
 ## Longer walks first, on a faulty line
 
 A tester saw that a short watchdog's further failures wait for two passes that cannot succeed. With the longer walks before the second pass, two such revisions showed 82 and 74 of 100 such failures within

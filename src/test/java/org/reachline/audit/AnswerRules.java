@@ -72,10 +72,14 @@ final class AnswerRules {
             case "queued", "running" -> exchange.kind() == Exchange.Kind.READ;
             case "cancelled" -> cancelledJobs.contains(exchange.job());
             case "stopped" ->
-                exchange.submission().has("fail_fast", true) && exchange.reply().has("counterexample");
+                exchange.submission().has("fail_fast", true)
+                        && exchange.reply().has("counterexample")
+                        && expected != null
+                        && !new ResultVerdicts(expected).findings().isEmpty();
             case "failed" ->
-                (expected == null || exchange.submission().hasTimeLimit())
-                        && exchange.reply().has("error");
+                expected == null
+                        ? exchange.reply().has("error")
+                        : exchange.mayHaveMetItsLimit() && exchange.failedAtTimeLimit();
             case "invalid" -> expected != null && !expected.has("states");
             default -> false;
         };
@@ -84,7 +88,7 @@ final class AnswerRules {
     private void compare(Exchange exchange, JsonNode expected) {
         JsonNode parts = exchange.reply().path("configurations");
         compareFields(exchange, exchange.reply(), expected);
-        if (exchange.submission().hasTimeLimit()) {
+        if (exchange.mayHaveMetItsLimit()) {
             // The limit may have cost verdicts and traces.
             breaches.addAll(DecidedRules.check(exchange, expected));
             return;

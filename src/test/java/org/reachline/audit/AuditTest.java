@@ -199,6 +199,13 @@ class AuditTest {
     }
 
     @Test
+    void aListThatShowsAnotherEndingIsCaught() {
+        ObjectNode reply = record.getLast().reply().deepCopy();
+        reply.path("jobs").forEach(job -> ((ObjectNode) job).put("status", "running"));
+        assertCaught(Promise.RESULT_NEVER_CHANGES, afterTheEnd(Kind.LIST, "", 200, reply));
+    }
+
+    @Test
     void aJobThatNeverEndsIsCaught() {
         String job = complete().job();
         List<Exchange> doctored = record.stream()

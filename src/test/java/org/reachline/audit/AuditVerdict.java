@@ -26,11 +26,7 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
         counts.add("restarts that were held to the last checkpoint", checkpoints.judged());
         counts.addAll(Recoveries.count(rounds, record));
         return new AuditVerdict(
-                Stream.of(
-                                stalls,
-                                checkpoints.breaches(),
-                                RefusalRules.check(rounds, record),
-                                EarlyVerdictRules.checkThatTheyStay(record))
+                Stream.of(stalls, checkpoints.breaches(), RefusalRules.check(rounds, record))
                         .flatMap(List::stream)
                         .toList(),
                 counts);
@@ -69,6 +65,7 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
         return Stream.of(
                         AnswerRules.check(workload, record),
                         EarlyVerdictRules.check(workload, record),
+                        EarlyVerdictRules.checkThatTheyStay(record),
                         HistoryRules.check(record),
                         GraphRules.check(workload, record),
                         TokenRules.check(record))

@@ -12,10 +12,6 @@ record AuditedSubmission(String label, String owner, String model, Map<String, O
     /** Adds a large file to each model, so that the members take snapshots and send them to each other. */
     static final String BULKY_OWNER = "bulky";
 
-    boolean hasTimeLimit() {
-        return options.containsKey("time_limit_seconds");
-    }
-
     boolean has(String option, Object value) {
         return value.equals(options.get(option));
     }

@@ -15,7 +15,7 @@ record Breach(Promise promise, String evidence) {
         NOTHING_LOST,
         /** All final replies for a job are equal, also those to {@code cancel}. */
         RESULT_NEVER_CHANGES,
-        /** A verdict that a running job has shown is in its result, if that has verdicts and the leader has stayed. */
+        /** A verdict that a running job has shown is in its result, if that has verdicts. */
         SHOWN_VERDICT_STAYS,
         /** One id for a key, and no second job in the list. */
         ONE_JOB_FOR_A_KEY,

@@ -26,6 +26,7 @@ final class DecidedRules {
         var rules = new DecidedRules(exchange, exact);
         rules.checkEnding();
         rules.checkFindings();
+        rules.checkDeadlock();
         rules.checkProperties();
         rules.checkWarnings();
         Streams.forEachPair(rules.shown.configurations(), rules.exact.configurations(), rules::checkConfiguration);
@@ -42,10 +43,11 @@ final class DecidedRules {
         if (exchange.jobStatus().equals("decided") && (result.has("states") || result.has("edges"))) {
             breaches.add(Breach.of(Promise.NO_PARTIAL_VERDICT, exchange, "It has counts, but is not complete"));
         }
-        if (exchange.submission().hasTimeLimit()) {
+        if (exchange.mayHaveMetItsLimit()) {
             return;
         }
-        if (!exchange.submission().has("verdicts_only", true) || result.has("error")) {
+        boolean lacksCount = !result.has("states") && !exchange.submission().has("verdicts_only", true);
+        if (lacksCount || result.has("error")) {
             breaches.add(Breach.of(Promise.EVERY_JOB_ENDS, exchange, "No count: " + result.path("error")));
         } else if (shown.findings().isEmpty()
                 && !result.path("undecided").isEmpty()
@@ -57,14 +59,27 @@ final class DecidedRules {
     private void checkFindings() {
         for (ResultVerdicts.Finding finding : shown.findings()) {
             require(
-                    exact.hasFinding(finding.name()) || exact.leavesOpen(finding.requirement()),
+                    exact.hasFinding(finding.name())
+                            || exact.leavesOpen(finding.requirement(), finding.configuration()),
                     "A false finding " + finding.name());
         }
         for (ResultVerdicts.Finding finding : exact.findings()) {
-            require(
-                    shown.hasFinding(finding.name()) || shown.leavesOpen(finding.requirement()),
-                    "The finding " + finding.name() + " is neither shown nor undecided");
+            shown.finding(finding.name())
+                    .ifPresentOrElse(
+                            given -> require(
+                                    given.hasCounterexample() || !finding.hasCounterexample(),
+                                    "The finding " + finding.name() + " has no counterexample"),
+                            () -> require(
+                                    shown.leavesOpen(finding.requirement(), finding.configuration()),
+                                    "The finding " + finding.name() + " is neither shown nor undecided"));
         }
+    }
+
+    private void checkDeadlock() {
+        JsonNode deadlock = shown.result().path("deadlock");
+        require(
+                !deadlock.isBoolean() || deadlock.equals(exact.result().path("deadlock")),
+                "deadlock of the model is " + deadlock);
     }
 
     private void checkProperties() {
@@ -79,7 +94,10 @@ final class DecidedRules {
             shown.entry(name)
                     .ifPresentOrElse(
                             entry -> checkTimes(name, entry, right),
-                            () -> require(shown.leavesOpen(right.path("name").asText()), name + " is missing"));
+                            () -> require(
+                                    shown.leavesOpen(
+                                            right.path("name").asText(), ResultVerdicts.configurationOf(right)),
+                                    name + " is missing"));
         });
     }
 
@@ -91,7 +109,8 @@ final class DecidedRules {
         }
         require(
                 !entry.hasNonNull("at_most")
-                        || right.path("value").asLong() <= entry.path("at_most").asLong(),
+                        || right.path("value").asLong(Long.MAX_VALUE)
+                                <= entry.path("at_most").asLong(),
                 "%s takes %s, not at most %s".formatted(name, right.path("value"), entry.path("at_most")));
         require(
                 !entry.hasNonNull("at_least")
@@ -107,6 +126,11 @@ final class DecidedRules {
                     !part.hasNonNull(field) || part.path(field).equals(right.path(field)),
                     "%s of %s is %s, not %s".formatted(field, name, part.path(field), right.path(field)));
         }
+        require(
+                part.hasNonNull("deadlock")
+                        || part.path("deadlock_allowed").asBoolean()
+                        || shown.leavesOpen(ResultVerdicts.NO_DEADLOCK, name),
+                "deadlock of " + name + " is neither shown nor undecided");
         require(
                 !part.hasNonNull("entered")
                         || part.path("entered").asBoolean()

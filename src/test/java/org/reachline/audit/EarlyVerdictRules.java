@@ -30,9 +30,7 @@ final class EarlyVerdictRules {
         for (Shown verdict : shown(record)) {
             Exchange first = histories.get(verdict.job()).getFirst();
             JsonNode exact = workload.answers().get(first.submission().model());
-            if (exact != null
-                    && !isIn(verdict, exact)
-                    && exact.path("undecided").isEmpty()) {
+            if (exact != null && !isIn(verdict, exact)) {
                 breaches.add(Breach.of(Promise.RIGHT_ANSWER, first, "It has wrongly shown " + verdict));
             }
         }
@@ -46,18 +44,13 @@ final class EarlyVerdictRules {
         for (Shown verdict : shown(record)) {
             List<Exchange> history = histories.get(verdict.job());
             history.stream()
-                    .filter(end -> Set.of("complete", "decided").contains(end.jobStatus()) || failedAtTimeLimit(end))
+                    .filter(end -> Set.of("complete", "decided").contains(end.jobStatus()) || end.failedAtTimeLimit())
                     .findFirst()
-                    .filter(end -> failedAtTimeLimit(end) || !isIn(verdict, end.reply()))
+                    .filter(end -> end.failedAtTimeLimit() || !isIn(verdict, end.reply()))
                     .ifPresent(end ->
                             breaches.add(Breach.of(Promise.SHOWN_VERDICT_STAYS, end, "Its result lacks " + verdict)));
         }
         return breaches;
-    }
-
-    private static boolean failedAtTimeLimit(Exchange end) {
-        return end.jobStatus().equals("failed")
-                && end.reply().path("error").asText().contains("time limit");
     }
 
     private static Map<String, List<Exchange>> histories(List<Exchange> record) {

@@ -64,6 +64,16 @@ record Exchange(
         return showsJob() && !Set.of("queued", "running").contains(jobStatus());
     }
 
+    /** Whether the job has lasted as long as its time limit. A failed one does not say how long it took. */
+    boolean mayHaveMetItsLimit() {
+        return submission.options().get("time_limit_seconds") instanceof Number limit
+                && reply.at("/work/seconds").asDouble(Double.MAX_VALUE) >= limit.doubleValue();
+    }
+
+    boolean failedAtTimeLimit() {
+        return jobStatus().equals("failed") && reply.path("error").asText().contains("time limit");
+    }
+
     String jobStatus() {
         return reply.path("status").asText();
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.reachline.audit.Breach.Promise;
 import org.reachline.audit.Exchange.Kind;
@@ -44,20 +45,26 @@ final class HistoryRules {
                 breaches.add(Breach.of(Promise.NOTHING_LOST, exchange, "An acknowledged job is unknown"));
             }
         }
-        for (Exchange list : lists) {
-            if (list.reply()
-                    .path("jobs")
-                    .valueStream()
-                    .noneMatch(job -> job.path("job").asText().equals(accepted.job()))) {
-                breaches.add(Breach.of(Promise.NOTHING_LOST, accepted, "Missing from the list of " + list.server()));
-            }
+        Optional<Exchange> end = history.stream().filter(Exchange::showsEnd).findFirst();
+        lists.forEach(list -> checkListed(accepted, end.filter(shown -> shown.precedes(list)), list));
+        end.ifPresentOrElse(
+                shown -> checkResultStays(history, shown),
+                () -> breaches.add(Breach.of(Promise.EVERY_JOB_ENDS, accepted, "It never ended")));
+    }
+
+    private void checkListed(Exchange accepted, Optional<Exchange> earlierEnd, Exchange list) {
+        Optional<String> status = list.reply()
+                .path("jobs")
+                .valueStream()
+                .filter(job -> job.path("job").asText().equals(accepted.job()))
+                .map(job -> job.path("status").asText())
+                .findFirst();
+        if (status.isEmpty()) {
+            breaches.add(Breach.of(Promise.NOTHING_LOST, accepted, "Missing from the list of " + list.server()));
+        } else if (earlierEnd.isPresent() && !status.equals(earlierEnd.map(Exchange::jobStatus))) {
+            breaches.add(
+                    Breach.of(Promise.RESULT_NEVER_CHANGES, accepted, list.server() + " lists it as " + status.get()));
         }
-        history.stream()
-                .filter(Exchange::showsEnd)
-                .findFirst()
-                .ifPresentOrElse(
-                        end -> checkResultStays(history, end),
-                        () -> breaches.add(Breach.of(Promise.EVERY_JOB_ENDS, accepted, "It never ended")));
     }
 
     private void checkResultStays(List<Exchange> history, Exchange end) {

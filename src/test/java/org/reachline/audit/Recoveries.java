@@ -2,6 +2,7 @@ package org.reachline.audit;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,15 +39,18 @@ final class Recoveries {
                 .filter(line -> tasks.contains(line.group(1)))
                 .map(line -> line.group(2))
                 .collect(Collectors.toSet());
-        record.stream()
-                .filter(exchange ->
-                        exchange.showsEnd() && exchange.submission().owner().startsWith(Clients.SEARCHER))
-                .map(Exchange::job)
-                .distinct()
-                .forEach(job -> counts.add(
-                        resumed.contains(job)
-                                ? "long searches that resumed or were mended"
-                                : "long searches that never had to"));
+        var ended = new HashSet<String>();
+        for (Exchange exchange : record) {
+            if (exchange.showsEnd() && ended.add(exchange.job())) {
+                boolean wentOn = resumed.contains(exchange.job())
+                        || exchange.reply().at("/work/resumed_states").asLong() > 0;
+                counts.add("jobs that resumed or were mended", wentOn ? 1 : 0);
+                if (exchange.submission().owner().startsWith(Clients.SEARCHER)) {
+                    counts.add(
+                            wentOn ? "long searches that resumed or were mended" : "long searches that never had to");
+                }
+            }
+        }
         return counts;
     }
 }

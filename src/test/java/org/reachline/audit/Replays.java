@@ -38,16 +38,10 @@ final class Replays {
         record.stream()
                 .filter(exchange -> exchange.showsEnd() || exchange.kind() == Exchange.Kind.QUERY)
                 .forEach(exchange -> exchange.reply().findParents("trace").stream()
-                        .filter(example -> !(example.has("trace_left_out") && mayHaveMetItsLimit(exchange)))
+                        .filter(example -> !(example.has("trace_left_out") && exchange.mayHaveMetItsLimit()))
                         .forEach(counterexample ->
                                 claims.add(new Claim(exchange.submission().model(), counterexample))));
         return claims;
-    }
-
-    /** A failed job does not say how long it took. */
-    private static boolean mayHaveMetItsLimit(Exchange exchange) {
-        return exchange.submission().options().get("time_limit_seconds") instanceof Number limit
-                && exchange.reply().at("/work/seconds").asDouble(Double.MAX_VALUE) >= limit.doubleValue();
     }
 
     /** Leaves the trace files in the given folder. */

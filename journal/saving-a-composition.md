@@ -64,6 +64,7 @@ A third model read `TimeSaturation.resume` and the saving as a second reader, an
 1. **The copy.** It used the format of the stored markings, which has weights and a table of equal nodes, and it wrote the set and each done part alone. `DiagramPacker` writes them in one walk, with shared nodes once. Lemmas use it too. Nothing is left to another thread, which had read the levels' states while they grew.
 2. **A resumed count never met its first knockout.** The long line changes its order at 288M, just after its first save. A kill in between left it in the worse order for good. A save now says whether the knockout is still to come.
 3. **The schedule.** With a loss each minute and saves of half a second, Young's formula gives an interval of 7 s. After a loss it is now 8 times the cost, and at least 5 s. A save waits for the one before to be stored.
+   At first that held only once there was a save. The [audit](audit-of-0.7.0.md) then saw a composition begin anew after lives of 14 and 13 s of work, so a lost attempt without a save now counts too.
 4. **Edges were not saved.** Each configuration's counts now are. On the long line that makes pieces of 14 s from 32.
 
 | The long line in 1 GB, in lives of 46 processor seconds | Before | Now |

@@ -46,19 +46,24 @@ final class CountCheckpoints {
     /** When it must end at the latest, once it has been told to hand over. */
     private long endMillis = Long.MAX_VALUE;
 
-    /** {@code store} blocks until a count is stored. */
-    CountCheckpoints(Optional<SavedCount> earlier, Consumer<SavedCount> store, Executor background) {
+    /**
+     * @param afterFailure whether an earlier attempt was lost, which may have been before its first save
+     * @param store blocks until a count is stored
+     */
+    CountCheckpoints(
+            Optional<SavedCount> earlier, boolean afterFailure, Consumer<SavedCount> store, Executor background) {
         this.earlier = earlier;
         this.store = store;
         this.background = background;
-        composingPerSaving = earlier.isPresent() ? COMPOSING_PER_SAVING_AFTER_LOSS : COMPOSING_PER_SAVING;
-        leastMillis = earlier.isPresent() ? LEAST_MILLIS_AFTER_LOSS : LEAST_MILLIS;
+        boolean afterLoss = afterFailure || earlier.isPresent();
+        composingPerSaving = afterLoss ? COMPOSING_PER_SAVING_AFTER_LOSS : COMPOSING_PER_SAVING;
+        leastMillis = afterLoss ? LEAST_MILLIS_AFTER_LOSS : LEAST_MILLIS;
         dueMillis = leastMillis;
     }
 
     /** Returns one that keeps nothing. */
     static CountCheckpoints onlyReading(Optional<SavedCount> earlier) {
-        CountCheckpoints checkpoints = new CountCheckpoints(earlier, _ -> {}, Runnable::run);
+        CountCheckpoints checkpoints = new CountCheckpoints(earlier, false, _ -> {}, Runnable::run);
         checkpoints.saves = false;
         return checkpoints;
     }

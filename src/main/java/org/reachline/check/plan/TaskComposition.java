@@ -67,7 +67,7 @@ final class TaskComposition {
         Budget budget = run.beginComposing(
                 task,
                 first
-                        ? new CountCheckpoints(earlier, saves::add, results::inBackground)
+                        ? new CountCheckpoints(earlier, run.role.afterFailure(), saves::add, results::inBackground)
                         : CountCheckpoints.onlyReading(earlier),
                 new TraceAllowance(TraceAllowance.LEAST_MILLIS, resumes ? saves::beginTracing : () -> 0));
         try {

@@ -17,7 +17,8 @@ class CountCheckpointsTest {
 
     private final List<SavedCount> stored = new ArrayList<>();
     private final List<Runnable> background = new ArrayList<>();
-    private final CountCheckpoints checkpoints = new CountCheckpoints(Optional.empty(), stored::add, background::add);
+    private final CountCheckpoints checkpoints =
+            new CountCheckpoints(Optional.empty(), false, stored::add, background::add);
 
     @Test
     void aCountThatIsSlowToCopyIsSavedLessOften() {
@@ -38,7 +39,7 @@ class CountCheckpointsTest {
 
     @Test
     void aCompositionThatHasLostANodeSpendsMoreOnSaving() {
-        CountCheckpoints resumed = new CountCheckpoints(Optional.of(COUNT), stored::add, background::add);
+        CountCheckpoints resumed = new CountCheckpoints(Optional.of(COUNT), false, stored::add, background::add);
 
         resumed.save(() -> Optional.of(COUNT), List.of(5_000L, 6_000L).iterator()::next);
         background.getFirst().run();
@@ -47,6 +48,16 @@ class CountCheckpointsTest {
         assertThat(resumed.isDue()).isFalse();
         resumed.poll(14_000, false);
         assertThat(resumed.isDue()).isTrue();
+    }
+
+    @Test
+    void aCompositionThatWasLostBeforeItsFirstSaveSavesSooner() {
+        CountCheckpoints repeated = new CountCheckpoints(Optional.empty(), true, stored::add, background::add);
+
+        repeated.poll(4_999, false);
+        assertThat(repeated.isDue()).isFalse();
+        repeated.poll(5_000, false);
+        assertThat(repeated.isDue()).isTrue();
     }
 
     @Test

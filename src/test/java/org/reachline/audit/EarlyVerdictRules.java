@@ -37,7 +37,7 @@ final class EarlyVerdictRules {
         return breaches;
     }
 
-    /** Returns the verdicts that a job has shown, and then left undecided, or has failed without at its time limit. */
+    /** Returns the verdicts that a job has shown, and then taken back or left undecided, or has failed without at its time limit. */
     static List<Breach> checkThatTheyStay(List<Exchange> record) {
         Map<String, List<Exchange>> histories = histories(record);
         var breaches = new ArrayList<Breach>();
@@ -49,6 +49,33 @@ final class EarlyVerdictRules {
                     .filter(end -> end.failedAtTimeLimit() || !isIn(verdict, end.reply()))
                     .ifPresent(end ->
                             breaches.add(Breach.of(Promise.SHOWN_VERDICT_STAYS, end, "Its result lacks " + verdict)));
+        }
+        histories.values().forEach(history -> breaches.addAll(checkThatNoneIsTakenBack(history)));
+        return breaches;
+    }
+
+    /** Only the first hundred verdicts have names. The numbers cover the others. */
+    private static List<Breach> checkThatNoneIsTakenBack(List<Exchange> history) {
+        var breaches = new ArrayList<Breach>();
+        for (String kind : List.of("passed", "failed")) {
+            String field = "/progress/verdicts/" + kind;
+            Exchange most = null;
+            for (Exchange read : history) {
+                JsonNode number = read.reply().at(field);
+                if (number.isMissingNode()) {
+                    continue;
+                }
+                if (most == null || number.asInt() > most.reply().at(field).asInt()) {
+                    most = read;
+                } else if (number.asInt() < most.reply().at(field).asInt() && most.precedes(read)) {
+                    breaches.add(Breach.of(
+                            Promise.SHOWN_VERDICT_STAYS,
+                            read,
+                            "Only " + number + " verdicts have " + kind + ", after "
+                                    + most.reply().at(field)));
+                    break;
+                }
+            }
         }
         return breaches;
     }

@@ -125,6 +125,23 @@ class VerdictRulesTest {
                 .containsExactly(Promise.SHOWN_VERDICT_STAYS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"150, 0", "149, 1"})
+    void aRunningJobMayNotShowFewerPassesThanBefore(int passed, int breaches) {
+        Exchange first = running("passed: 150");
+        var later = new Exchange(
+                first.kind(),
+                first.submission(),
+                first.job(),
+                "node-2",
+                30,
+                40,
+                200,
+                running("passed: " + passed).reply());
+
+        assertThat(EarlyVerdictRules.checkThatTheyStay(List.of(first, later))).hasSize(breaches);
+    }
+
     private static Exchange running(String verdicts) {
         return read("{status: \"running\", progress: {verdicts: {" + verdicts + "}}}");
     }

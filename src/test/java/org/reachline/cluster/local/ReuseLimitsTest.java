@@ -27,6 +27,17 @@ final class ReuseLimitsTest {
               transition open : sack -> 3000 * scoops  transition pour : scoops -> 3000 * grains }
             """;
 
+    private static final String COMPOSED_SHIFTS = """
+            module Station(time) { place idle = 1, busy, broken
+              transition start : idle[1, 3] -> busy  transition finish : busy[time, time + 2] -> idle
+              anytime transition fail : busy[1, 2] -> broken  transition mend : broken[4, 5] -> idle }
+            configuration Night { instance a : Station(3)  instance b : Station(5)  instance c : Station(7) }
+            configuration Day extends Night { instance d : Station(2) }
+            initial Day  switch dusk : Day -> Night when a.idle and b.idle  switch dawn : Night -> Day when a.idle
+            """;
+
+    private static final String RESPONSE_TO_A_STEP = "property mended : c.fail leads to c.mend within 20";
+
     @TempDir
     Path folder;
 
@@ -86,6 +97,30 @@ final class ReuseLimitsTest {
         check("data", shifts, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);
 
         assertThat(statesExplored("data", shifts + "property mended : a.fail leads to a.mend within 20"))
+                .as("states explored again")
+                .isZero();
+    }
+
+    @Test
+    void aNewResponseToAStepExploresNoStationOfAComposedModelAgain() {
+        Result.Complete first = check("warm", COMPOSED_SHIFTS, KEEPING_A_COMPOSED_GRAPH, AMPLE_BYTES);
+
+        Result.Complete warm = check("warm", COMPOSED_SHIFTS + RESPONSE_TO_A_STEP, KEEPING_A_COMPOSED_GRAPH, AMPLE_BYTES);
+        Result.Complete cold = check("cold", COMPOSED_SHIFTS + RESPONSE_TO_A_STEP, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);
+
+        assertThat(warm.work().exploredStates()).isLessThan(first.work().exploredStates() / 10);
+        assertThat(warm.properties())
+                .anyMatch(property -> property.name().equals("mended"))
+                .usingRecursiveFieldByFieldElementComparatorOnFields("name", "holds", "value")
+                .isEqualTo(cold.properties());
+    }
+
+    @Test
+    @KnownIssue(because = "a step needs a watcher beside the kept net", failsWith = "states explored again")
+    void aNewResponseToAStepIsJudgedOnTheKeptComposition() {
+        check("data", COMPOSED_SHIFTS, KEEPING_A_COMPOSED_GRAPH, AMPLE_BYTES);
+
+        assertThat(statesExplored("data", COMPOSED_SHIFTS + RESPONSE_TO_A_STEP))
                 .as("states explored again")
                 .isZero();
     }

@@ -69,6 +69,14 @@ class ImportedBlocksTest {
     }
 
     @Test
+    void anEmptyFileOfABlockIsNamedAsTheCause() throws IOException {
+        Files.createFile(folder.resolve("Echo.fbt"));
+
+        assertThat(commands.check(2, model("import \"Echo.fbt\" configuration C { instance echo : Echo }")))
+                .contains("Echo.fbt", "the file is empty");
+    }
+
+    @Test
     void independentPartsEachKeepTheOrderOfTheirOutputs() throws IOException {
         new BlockXml("Twice").in("REQ").out("A", "B").on("REQ", "", "A", "B").write(folder, "fbt");
         new BlockXml("Both")

@@ -24,6 +24,7 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Store;
 import org.reachline.testing.Dice;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.RandomClaims;
@@ -125,6 +126,26 @@ class SavedCountTest {
         assertThat(late.complete()).isFalse();
         assertThat(second.counts.getLast().work() - late.work())
                 .isLessThan(first.counts.getLast().work() * 3 / 4);
+    }
+
+    @Test
+    @KnownIssue(because = "a plain net has no milestones", failsWith = "counts that were saved on the way")
+    void theCountOfAPlainNetIsSavedBeforeItIsComplete() {
+        Task task = Task.of(Models.parse("""
+                module Loop { place waiting[0] = 6
+                  for k in 1..10 { place waiting[k], working[k], free[k] = 1
+                    transition start[k] : waiting[k - 1] + free[k] -> working[k]
+                    transition end[k] : working[k] -> waiting[k] + free[k] }
+                  transition back : waiting[10] -> waiting[0] }
+                configuration Net { instance loop : Loop }"""));
+        Saving saving = new Saving(Optional.empty(), 1);
+
+        composer.compose(task, saving);
+
+        long half = saving.counts.getLast().work() / 2;
+        assertThat(saving.counts)
+                .as("counts that were saved on the way")
+                .anyMatch(count -> !count.complete() && count.work() > half);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,7 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.Dice;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Batches with a retry for each piece, and loops with a long period. For a long run, set {@code -Dreachline.seeds=COUNT}. */
@@ -53,6 +55,12 @@ final class LongCyclesTest {
             transition pour : pouring[1, inf] + bottles -> draining  fair pour
             transition pack : draining -> idle when not bottles""");
 
+    private static final String POLLED_OVEN = """
+            module Oven { place baking = 1, done, ready = 1, reading
+              transition finish : baking[%d, inf] -> done  transition poll : ready[1, inf] -> reading
+              transition retry : reading -> reading  transition good : reading -> ready  fair good }
+            configuration Line { instance o : Oven }  property ends : o.baking leads to o.done""";
+
     @TempDir
     Path folder;
 
@@ -60,6 +68,21 @@ final class LongCyclesTest {
     @ValueSource(ints = {0, 1, 2})
     void aBatchTakesNoRoundForEachPiece(int kind) {
         assertHoldsAfterFewCalls(task(FILLER.formatted(BATCHES.get(kind), 1_000)));
+    }
+
+    @Test
+    @KnownIssue(
+            because = "each piece leads to a loop that changes the count both ways",
+            failsWith = "calls of the sets")
+    void aBatchWhoseEveryPieceCanLeadToAFaultTakesNoRoundForEach() {
+        String fault = """
+                transition jam : filling[2, inf] -> checked
+                transition spill : checked[1, inf] + bottles -> pouring
+                transition refill : pouring[1, inf] -> checked + bottles""";
+
+        assertThat(verdictsAfterFewCalls(task(FILLER.formatted(BATCHES.getFirst() + "\n" + fault, 300))))
+                .isNotEmpty()
+                .noneMatch(Verdict::holds);
     }
 
     @Test
@@ -82,6 +105,10 @@ final class LongCyclesTest {
     }
 
     private static void assertHoldsAfterFewCalls(Task task) {
+        assertThat(verdictsAfterFewCalls(task)).isNotEmpty().allMatch(Verdict::holds);
+    }
+
+    private static List<Verdict> verdictsAfterFewCalls(Task task) {
         AtomicInteger calls = new AtomicInteger();
         ReachableSets real = listed(task);
         ReachableSets counted = Reflection.newProxy(ReachableSets.class, (_, method, arguments) -> {
@@ -89,22 +116,30 @@ final class LongCyclesTest {
             return method.invoke(real, arguments);
         });
 
-        assertThat(ClaimJudge.judge(task, counted)).isNotEmpty().allMatch(Verdict::holds);
+        return ClaimJudge.judge(task, counted);
     }
 
     @Test
     void aComposedBatchTakesNoSearchThroughAllItsTimeForEachPiece() {
-        assertThat(pollsToCompose(600)).isLessThan(10 * pollsToCompose(150));
+        LongFunction<String> line = batch -> FILLER.formatted(BATCHES.getFirst(), batch);
+
+        assertThat(pollsToCompose(line.apply(600))).isLessThan(10 * pollsToCompose(line.apply(150)));
+    }
+
+    @Test
+    @KnownIssue(
+            because = "each unit of the wait has a set that names most values of the clock",
+            failsWith = "polls for four times the wait")
+    void aComposedWaitThatCanBeginAtAnyTimeCostsInProportionToItsLength() {
+        assertThat(pollsToCompose(POLLED_OVEN.formatted(2_000)))
+                .as("polls for four times the wait")
+                .isLessThan(8 * pollsToCompose(POLLED_OVEN.formatted(500)));
     }
 
     /** The line has 6,004 states. */
     @Test
     void aLongWaitIsComposedInLittleMemory() {
-        Task task = task("""
-                module Oven { place baking = 1, done, ready = 1, reading
-                  transition finish : baking[3000, inf] -> done  transition poll : ready[1, inf] -> reading
-                  transition retry : reading -> reading  transition good : reading -> ready  fair good }
-                configuration Line { instance o : Oven }  property ends : o.baking leads to o.done""");
+        Task task = task(POLLED_OVEN.formatted(3_000));
         Composer composer = new Composer(Store.NONE, new MemoryPool(32 << 20));
 
         assertThat(composer.compose(task, _ -> {}).outcome().verdicts()).allMatch(Verdict::holds);
@@ -159,10 +194,10 @@ final class LongCyclesTest {
         }
     }
 
-    private static long pollsToCompose(int batch) {
+    private static long pollsToCompose(String line) {
         AtomicLong polls = new AtomicLong();
         assertThat(new Composer(Store.NONE, new MemoryPool(1 << 28))
-                        .compose(task(FILLER.formatted(BATCHES.getFirst(), batch)), _ -> polls.incrementAndGet())
+                        .compose(task(line), _ -> polls.incrementAndGet())
                         .outcome()
                         .verdicts())
                 .allMatch(Verdict::holds);

@@ -50,7 +50,8 @@ final class ImportWalk {
                 } else if (file.isXml()) {
                     throw path.error("cannot import " + path
                             + ": it is XML, and only .tnces files can be imported, and those of IEC 61499");
-                } else if (file.length(1) == 0 && BlockTypeSearch.FILE_NAME.matcher(file.name()).matches()) {
+                } else if (file.length(1) == 0
+                        && BlockTypeSearch.FILE_NAME.matcher(file.name()).matches()) {
                     throw path.error("cannot import " + path + ": the file is empty");
                 } else if (!options.isEmpty()) {
                     throw path.error("only a file of IEC 61499 is imported with options");

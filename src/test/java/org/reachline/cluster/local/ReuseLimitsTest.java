@@ -105,8 +105,10 @@ final class ReuseLimitsTest {
     void aNewResponseToAStepExploresNoStationOfAComposedModelAgain() {
         Result.Complete first = check("warm", COMPOSED_SHIFTS, KEEPING_A_COMPOSED_GRAPH, AMPLE_BYTES);
 
-        Result.Complete warm = check("warm", COMPOSED_SHIFTS + RESPONSE_TO_A_STEP, KEEPING_A_COMPOSED_GRAPH, AMPLE_BYTES);
-        Result.Complete cold = check("cold", COMPOSED_SHIFTS + RESPONSE_TO_A_STEP, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);
+        Result.Complete warm =
+                check("warm", COMPOSED_SHIFTS + RESPONSE_TO_A_STEP, KEEPING_A_COMPOSED_GRAPH, AMPLE_BYTES);
+        Result.Complete cold =
+                check("cold", COMPOSED_SHIFTS + RESPONSE_TO_A_STEP, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);
 
         assertThat(warm.work().exploredStates()).isLessThan(first.work().exploredStates() / 10);
         assertThat(warm.properties())

@@ -12,6 +12,7 @@ import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.leader.ClientRequestHandler;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 
 /** What the list of jobs says of their cost and their waits, in a simulated cluster. */
 class JobAccountingTest {
@@ -49,6 +50,20 @@ class JobAccountingTest {
 
         cluster.time.pass(30_000);
         assertThat(job().activity().stalledSeconds()).isZero();
+    }
+
+    @Test
+    @KnownIssue(because = "its reports look like those of one that starts over", failsWith = "seconds of a stall")
+    void aCompositionThatResumesIsNotMarked() {
+        submit(SimulatedTask.composition(0, 400));
+        cluster.time.pass(200_000);
+        cluster.savedComposeMillis = 190_000;
+
+        cluster.node(cluster.attempts.getLast().spec.members().getFirst().peer())
+                .stop();
+        cluster.time.pass(100_000);
+
+        assertThat(job().activity().stalledSeconds()).as("seconds of a stall").isZero();
     }
 
     @Test

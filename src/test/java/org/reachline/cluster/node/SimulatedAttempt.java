@@ -26,7 +26,7 @@ import org.reachline.platform.transport.Peer;
 
 /**
  * An attempt that prepares, composes, restores, searches and traces at the pace of its {@link SimulatedGroup}, takes checkpoints,
- * and suffers what happens to its members. Composing saves nothing here, and starts over in each attempt.
+ * and suffers what happens to its members. Composing saves nothing here, and starts over in each attempt unless the test says otherwise.
  */
 final class SimulatedAttempt implements Engine.Coordinator {
     private static final long STEP_MILLIS = 100;
@@ -92,7 +92,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
         group = new SimulatedGroup(simulation, this, spec.members());
         seats = spec.members();
         raced = spec.task().race() != null;
-        composeMillis = raced && !spec.role().composes() ? 0 : task.composeMillis();
+        composeMillis = raced && !spec.role().composes() ? 0 : task.composeMillis() - simulation.savedComposeMillis;
         startedMillis = simulation.time.nowMillis();
         checkpointedMillis = startedMillis;
         checkpointMillis = spec.task().options().checkpointMillis();

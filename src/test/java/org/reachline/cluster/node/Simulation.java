@@ -90,6 +90,9 @@ final class Simulation {
     /** How every composition of a race ends at once, unless it is null. */
     TaskEnding compositionsEnd;
 
+    /** How much of its work a composition that starts finds saved in the store. */
+    long savedComposeMillis;
+
     /** How many messages a later session has on their way at once, or 0 for as many as a real one. */
     int windowMessages;
 

@@ -146,7 +146,7 @@ public final class JobNotes {
         List<CompletableFuture<Void>> writes = new ArrayList<>();
         int number = report.firstPart();
         for (Packed part : report.rulings()) {
-            String name = RULINGS + report.driver().number() + "-" + number++;
+            String name = prefixOfRulings(report.driver()) + number++;
             if (!notes.contains(job, name)) {
                 writes.add(
                         hasRoomFor(part.size())
@@ -169,11 +169,15 @@ public final class JobNotes {
         return namesOfRulings(job).findAny().isPresent();
     }
 
-    /** Tells whether a later driver of the same job has reported rulings, which this one therefore lacks. */
-    public boolean hasRulingsAfter(DriverId driver) {
+    /** Counts the parts of rulings that the job's other drivers have reported. An earlier one may have gone on after this one began. */
+    public long partsOfOtherDrivers(DriverId driver) {
         return namesOfRulings(driver.job())
-                .map(name -> name.substring(RULINGS.length(), name.lastIndexOf('-')))
-                .anyMatch(number -> Long.parseLong(number) > driver.number());
+                .filter(name -> !name.startsWith(prefixOfRulings(driver)))
+                .count();
+    }
+
+    private static String prefixOfRulings(DriverId driver) {
+        return RULINGS + driver.number() + "-";
     }
 
     private Stream<String> namesOfRulings(String job) {

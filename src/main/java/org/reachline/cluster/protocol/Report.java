@@ -30,8 +30,8 @@ public sealed interface Report extends SessionMessage {
     /** The operator has drained it, so it is to have no work until its process ends. */
     record Draining() implements Report {}
 
-    /** It was given this job in an earlier session. */
-    record Driving(DriverId driver) implements Report {}
+    /** It was given this job in an earlier session, with so many parts of the rulings that other drivers had shown. */
+    record Driving(DriverId driver, int inheritedParts) implements Report {}
 
     /** A job may need this task's answer. */
     record Ask(DriverId driver, TaskSpec task) implements OfJob {

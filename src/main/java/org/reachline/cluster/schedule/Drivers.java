@@ -32,6 +32,7 @@ import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Report;
 import org.reachline.model.task.CheckOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,10 +159,11 @@ final class Drivers {
         }
     }
 
-    /** Leaves a job with the worker that an earlier leader gave it to, unless it has ended, has another driver, or has shown verdicts of a later one. */
-    void adopt(WorkerHost host, DriverId id) {
+    /** Leaves a job with the worker that an earlier leader gave it to, unless it has ended, has another driver, or has shown verdicts that this one lacks. */
+    void adopt(WorkerHost host, Report.Driving driving) {
+        DriverId id = driving.driver();
         find(id.job())
-                .filter(job -> job.driver == null && !notes.hasRulingsAfter(id))
+                .filter(job -> job.driver == null && notes.partsOfOtherDrivers(id) == driving.inheritedParts())
                 .ifPresentOrElse(job -> assign(job, host, id.number()), () -> host.send(new LeaderOrder.DropJob(id)));
     }
 

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.reachline.cluster.protocol.AttemptSpec;
-import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -102,8 +101,8 @@ final class Reports {
             case Report.Hello _ -> {}
             case Report.StartedAnew _ -> noteNewProcess(host);
             case Report.Draining _ -> fleet.drain(host);
-            case Report.Driving(DriverId id) when takeover.underWay -> drivers.adopt(host, id);
-            case Report.Driving(DriverId id) -> host.send(new LeaderOrder.DropJob(id));
+            case Report.Driving driving when takeover.underWay -> drivers.adopt(host, driving);
+            case Report.Driving driving -> host.send(new LeaderOrder.DropJob(driving.driver()));
             case Report.OfJob ofJob ->
                 drivers.find(ofJob.driver().job())
                         .filter(job -> host.equals(job.driver) && job.driverId().equals(ofJob.driver()))

@@ -105,7 +105,7 @@ public final class Scheduler {
         // All jobs have one owner, so none has others to pass.
         add(entry).owner.closeExpressLane();
         DriverId driver = new DriverId(entry.job().id(), entry.job().sequence());
-        drivers.adopt(fleet.find(node).orElseThrow(), driver);
+        drivers.adopt(fleet.find(node).orElseThrow(), new Report.Driving(driver, 0));
         return driver;
     }
 

@@ -119,7 +119,7 @@ final class DrivenJob implements Engine.TaskRequests {
 
     /** Says it all again, in a new session. */
     void repeat() {
-        reports.accept(new Report.Driving(id));
+        reports.accept(new Report.Driving(id, verdicts.inheritedParts()));
         reports.accept(new Report.RecallCost(id, cost));
         open.values().forEach(request -> reports.accept(new Report.Ask(id, request.task())));
         sighted.forEach((run, sightings) -> {

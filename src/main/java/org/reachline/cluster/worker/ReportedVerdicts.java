@@ -63,6 +63,10 @@ final class ReportedVerdicts implements VerdictLog {
         return Lists.transform(earlier, news -> news.unpack(Decisions.class));
     }
 
+    int inheritedParts() {
+        return earlier.size();
+    }
+
     /** Says it all again, in a new session. Call it on the environment's thread. */
     void repeat() {
         latest.ifPresent(known -> reports.accept(new Report.VerdictsKnown(driver, known, 0, List.copyOf(told))));

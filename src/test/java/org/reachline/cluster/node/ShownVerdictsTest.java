@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.VerdictLog;
+import org.reachline.cluster.worker.Engine;
 import org.reachline.decide.Decisions;
 import org.reachline.decide.Ruling;
 import org.reachline.model.task.CheckOptions;
@@ -79,6 +80,50 @@ class ShownVerdictsTest {
         cluster.members.forEach(member -> cluster.node(member).restart());
 
         assertThat(inheritedBy(awaitDriver())).containsExactly(0);
+    }
+
+    @Test
+    void aNewLeaderDoesNotGoBackToADriverThatLacksTheLaterVerdictsOfItsPredecessor() {
+        Engine.TaskRequests firstDriver = first.lastDriver;
+        first.pause(30_000);
+        first.lastDriver = null;
+        SimulatedNode second = awaitDriver();
+        second.pause(70_000);
+        cluster.members.forEach(member -> cluster.node(member).crash());
+        cluster.time.pass(30_000);
+        cluster.members.forEach(member -> cluster.node(member).restart());
+        cluster.time.pass(20_000);
+        first.lastDriver = firstDriver;
+        showPass(first, 0, 1);
+        first.lastDriver = null;
+        cluster.time.pass(5_000);
+        assertThat(client.mostPassesShown).isEqualTo(1);
+
+        first.crash();
+        cluster.members.forEach(member -> cluster.node(member).crash());
+        cluster.time.pass(30_000);
+        cluster.members.forEach(member -> cluster.node(member).restart());
+        cluster.time.pass(20_000);
+
+        assertThat(inheritedBy(drivers().getFirst())).containsExactly(0);
+    }
+
+    @Test
+    void aNewLeaderKeepsADriverThatHasAllShownVerdicts() {
+        leader().drain();
+        showPass(first, 0, 1);
+        cluster.time.pass(1_000);
+        first.kill();
+        first.lastDriver = null;
+        SimulatedNode second = awaitDriver();
+        showPass(second, 1, 1);
+        cluster.time.pass(1_000);
+        second.lastDriver = null;
+
+        leader().crash();
+        cluster.time.pass(30_000);
+
+        assertThat(drivers()).as("the nodes with a new driver").isEmpty();
     }
 
     @ParameterizedTest

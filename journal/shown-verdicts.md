@@ -20,9 +20,12 @@ It costs one write to the catalog for each change of a job's verdicts, and delay
 Four cases needed a rule each, and have a test:
 
 - A write may become durable after the job has got its next driver. Its verdicts are then not shown.
-- A new leader does not go back to a driver that had only been paused, if a later one has reported rulings.
+- A new leader does not go back to a driver that had only been paused, if another has reported rulings that it was not given.
 - Past 2 MiB for a job, or without room on the members' disks, no further verdict is shown before the result.
 - An overdue job that has shown verdicts waits for a driver, and for its model to be read. It does not if it may be what ends its nodes, since the time limit is the remedy for such a job.
+
+The second rule first compared the drivers' numbers. But a new leader may go back to the first driver, which then shows more, and the leader after it to the second, which lacks that.
+A second reader, a model, lost a shown verdict so in the simulation. A driver now says how many parts it has inherited, and is kept only if the others have reported no more.
 
 ## On real processes
 
@@ -36,4 +39,3 @@ Three members ran a revision of the full factory without reuse, under a limit of
 ## What is left
 
 A job that ends as `failed`, `cancelled` or `stopped` has no passes, whatever it has shown. Rulings are not carried across an upgrade that changes the protocols.
-A leader that follows two others in quick succession can still adopt a driver that lacks the rulings of one with a lower number. That needs two living drivers of one job and two elections, and has no test.

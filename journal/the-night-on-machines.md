@@ -55,3 +55,13 @@ Such a search now exchanges sizes with another only if that has twice as much wo
 
 With true forecasts those searches still take 146 s and 77 moves. The same rule for them gave 111 s, but moved four simulated heavy nights by -2% to +1%, which is past the bound of `SimulatedNightTest`.
 Five narrower forms of the rule did so too. It was left out, and has a test that is expected to fail. That bound has 0.2% of slack on its two seeds, and two other seeds miss it with either rule.
+
+## On 400 machines
+
+### The questions
+
+1. Does the night end in 180 s on 400 machines, on a seed that nobody tuned on, with a power cut each minute? Three things are new there, and 48 machines cannot show them:
+   the leader writes the shown verdicts of 300 running jobs at once, a hundred idle nodes walk for open verdicts, and each of the 32 nodes with small store values serves all the others. What does the leader's loss cost then?
+2. Does Kanban 11 take 6 s on 400 machines, and what do the giants' vehicles and pallets take on 128?
+3. At what rate do 400 machines search the full line of modes in milliseconds, and would that count it in 10 minutes?
+4. Are the three nights in tenths slower than under 0.5.0, whose figures are of 400 machines?

@@ -43,7 +43,7 @@ So the median pays for the night. On few cores the same rule puts the faulty rev
 | Cold JVMs | A first revision took 7 to 13 s of its thread, and 8 to 9 s in the local night. A node's compilers took 33 to 39 s from its start to the night's end. The warm-up practises no proofs. That could save the median some seconds and the night none, so it was left. |
 | The one leader | It admitted about 50 jobs a second. After its power cut the next led within a second and took over all running proofs. |
 | Equal proofs on many nodes at once | With all revisions starting together, little is found in the store: 12 s a revision, against 6.5 to 8 s. On 400 machines those cores are idle anyway. |
-| The store | Sixteen revisions wrote 330 values, nine tenths of them under 50 kB. Small values live on 32 nodes, so a node has no more links for them in a larger cluster. **Not measured:** each of those 32 will then serve about 250 nodes, not 45. |
+| The store | Sixteen revisions wrote 330 values, nine tenths of them under 50 kB. Small values live on 32 nodes, so a node has no more links for them in a larger cluster. On 400 machines each of those 32 serves about 250 nodes, not 45. |
 | A revision's proofs have one core | A clean one needs about 10 s. It shows only in what a faulty one has decided after 60 s. |
 
 On 400 machines no revision waits, so the night should be like the second row: 80 to 95 s, and up to a minute more if a fault hits the driver of a slow faulty revision. That is a forecast. Idle nodes have since come to walk for open verdicts, which these runs lacked.
@@ -65,3 +65,82 @@ Five narrower forms of the rule did so too. It was left out, and has a test that
 2. Does Kanban 11 take 6 s on 400 machines, and what do the giants' vehicles and pallets take on 128?
 3. At what rate do 400 machines search the full line of modes in milliseconds, and would that count it in 10 minutes?
 4. Are the three nights in tenths slower than under 0.5.0, whose figures are of 400 machines?
+
+One visit of 21 minutes answered them, with the build of 011166c8. With its start and a rehearsal on five machines it took 171 core-hours. The runs shared the cluster, in the order below.
+Each node's load was sampled every 3 s. I read the samples of the three named members and 147 other nodes. The client also asked for the status every 5 s, which added to the leader's load.
+A model made these runs and read their logs. **Each figure is one run, and no change was tried.**
+
+### The factory night: 84 s, for a target of 180
+
+| Seed | Store and JVMs | Power cuts at 15 and 75 s | `submit`, s | Half answered, s | Nine in ten, s | The night, s | The jobs' processor time, s |
+|---|---|---|---|---|---|---|---|
+| 4127 | Empty; a minute old | Two workers, of which the first was busy | 10.9 | 30 | 35 | **84** | 4,150 |
+| 4128 | As that night left them | The leader, and an idle worker | 7.8 | 14 | 28 | **81** | 3,780 |
+
+These times count from the start of `submit`. `report` counts from each job's own submission, and gives medians of 26 and 12 s.
+
+**The limit is about 70 s,** as forecast: 8 s until the last faulty revision is submitted, 2 s to find its bug, and its 60 s. The processors' limit is 11 s. The last job of the first night lost 12 s more in the rush of the start, before its 60 s began.
+So 400 machines are only a seventh quicker than 48. No cut hit the driver of a slow faulty revision, which would still add up to a minute.
+
+All 600 results are `decided`. All 72 planted bugs were found, and no other revision has an open verdict. Of those others, 31 fail the added requirement `hot_part`, which is [really false](where-the-time-goes.md).
+One trace of each planted bug and ten of `hot_part` were replayed, and all hold. 24 revisions, 12 of them with a planted bug, were checked again in one local process with the same build. No verdict, value or bound contradicts the cluster's.
+
+| Watched | Seen |
+|---|---|
+| The leader | **Its core was full for the first 36 s,** and then half to three quarters busy. Its JVM took 33 s in all: 9 s for compilers, 7 s for the scheduler and 5 s for the scheduler's links. The rest went to the machine's tunnels, through which it received 250 MB and sent 240. |
+| Shown verdicts as catalog writes | They are not its main load. All of the leader's catalog threads took 7 s, and a follower received 13 MB. But each member's kernel counted 700 to 850 MB of writes a night, and I do not know why. |
+| The leader's loss | The next led the catalog after 1 s. Half of the nodes had joined it after 6 s, and 390 after 11 s. No job was answered for 11 s, and `report` counts no restart. |
+| Spare walks | 17 and 19 revisions had more than three tasks. Beside their longest, those took a third and a half of the night's processor time. After the first 36 s, at most 90 nodes were busy. All 15 late ejectors were wholly decided, where one core had left 440 verdicts open. The ten short watchdogs kept 261 open each, and four of nine missing interlocks 8 or 24. |
+| The nodes with small store values | I saw 14 of the 32. Each had about 230 more links and received 30 to 60 MB. One without a task took 3 to 4 s of its core in the second night. They are far from a limit. |
+| Cold JVMs | In the first night a node's compilers took 8 s on average, and in the second 2 s. A revision without a planted bug needed a median of 8 and 5 s of its thread, and was answered 24 and 11 s after its submission. |
+
+I had taken the cold JVMs for a matter of some seconds. Together with the full leader and the empty store they double the median. These runs cannot tell the three apart.
+
+### One search: all three targets are missed
+
+The seconds are those of the whole command, of which the client takes 0.9. The limit is the owners' busy time shared evenly, with no start and no waiting. All counts of states and edges are the known ones.
+
+| Search | Target, s | Seconds | Busy seconds | Limit, s | Where the rest went |
+|---|---|---|---|---|---|
+| Kanban 11, `--spread 390` | 6 | 13.1 | 1,310 | 3.4 | It was the cluster's first wide search, and had 3e4 states after 5 s. I suppose that it was dialling its links. |
+| Again | 6 | **9.2** | 820 | 2.1 | The start, and the slowest owner. One machine had 40% of the usual speed, and would need 5 s for its part. |
+| Again | 6 | 22.5 | 1,280 | 3.3 | After 10 s it had 99.97% of the states and an empty frontier. It stood for over 5 s, until a machine was named slow. That one and another were dropped, and the repair took 6.7 s. |
+| Kanban 11, by default | 6 | 15.3, 14.2, 15.3 | 940 to 1,300 | 2.4 to 3.3 | It began on one node, and got 395 after 0.8 s. But after 5 s it had 1.5e7 states at most, where the last two runs above had over 1e9. |
+| Vehicles on 128 | 8 | 17.2 | 870 | 6.8 | After 5 s it had 0.5% of the states. |
+| Pallets on 128 | 20 | 36.4 | 2,280 | 17.8 | The first 4% of the states took 10 s, and the last 6% and the count 10 s more. |
+
+So 390 machines are at best 30% quicker than the 13 s of [128](scaling-untimed-searches.md). Among so many, some machine is named slow about every 10 s, and each search waits for it.
+Growing from one node to all costs about 5 s, which is the first thing to mend here.
+
+### The full line of modes in milliseconds: not counted
+
+The command was `check --no-reuse --method zones --spread 390`, on the line without its properties.
+
+| After, s | 26 | 52 | 104 | 155 | 207 |
+|---|---|---|---|---|---|
+| Zones, in millions | 45 | 127 | 288 | 450 | 697 |
+| Processor seconds | 1,270 | 3,270 | 7,560 | 13,190 | 19,400 |
+| The fullest node, in MiB of 2,325 | 140 | 340 | 610 | 1,050 | 1,350 |
+
+I stopped it there, while its frontier was still growing. **The rate is 3.4 million zones a second,** which would make 20 minutes for the [estimated 4 billion](zones.md), before the count. The target is 10. Memory would end sooner, at about 1.2 billion.
+
+A zone cost 28 µs, as on 16 machines. At that cost 390 cores could find 14 million a second, but the owners waited for 71% of their time. The count rose in steps, and stood nearly still for up to 15 s between them.
+In its first 92 s the search was also stopped five times, each beside a machine that was named slow. So 390 cores are only 2.4 times as quick as 56 were.
+
+### The nights in tenths: one meets 60 s, and one is slower than under 0.5.0
+
+The figures of 0.5.0 are [single runs on other machines](timing-0.5.0.md). Release 0.6.0 writes the same nights, byte for byte, but has not run them on 400 machines. The limit is the processor time shared among 395 nodes.
+
+| Night | 0.5.0: yesterday; the night, s | Now | Answered within 60 s | Processor seconds | Limit, s |
+|---|---|---|---|---|---|
+| `modes`, 34 | 12; 62 | 19; **59** | 300 | 7,700 | 19 |
+| `lines`, 34 | 50; 179 | 44; **2 left at 200** | 233 | 30,100 so far | 76 |
+| `lines`, 35 | 21; 3 left at 200 | 22; **2 left at 200** | 284 | 7,500 so far | 19 |
+
+Every result that ended is complete with nothing undecided, but for two revisions with typing errors.
+
+- **Modes.** The last revision's composition got helpers after 38 s, and one of those answered in 15 s.
+- **Lines, 34** is short of processors: nearly all nodes were busy for 110 s, so 60 s is out of reach at this cost of a state. The last two pallet loops were searched on 5 to 8 nodes in about 70 s, and then judged on 8 or 9 while more and more nodes idled.
+  One of them lost a node after 52 s of judging, and was loaded again. The other met no fault, and was still judging after 105 s.
+- **Lines, 35** had answered all but two controllers after 96 s. Their searches are narrow, and waited for 89% of their time at the end. Their compositions were further, with 2.2e9 and 2.7e9 states after about 130 processor seconds on one core.
+  One of these searches lost a node, and **had no attempt for 61 s while 370 nodes idled,** until another node was lost. By the code, a task under any suspicion starts nothing on idle cores, and only the loss of a node without suspects clears a run that is not running.

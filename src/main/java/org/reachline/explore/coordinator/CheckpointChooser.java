@@ -76,16 +76,16 @@ final class CheckpointChooser {
         firstEncoding = Optional.of(encoding);
     }
 
-    /** Gives the best use of some survivors, or nothing if that is to dismiss them. It waits for no holder. */
-    void planRepair(SurvivingOwners survivors, Consumer<Optional<RepairPlan>> then) {
+    /** Gives the best use of the mustered workers, or nothing if that is to dismiss them. It waits for no holder. */
+    void planRepair(Muster muster, Consumer<Optional<RepairPlan>> then) {
         ReaderPatience none = new ReaderPatience(0, List.of(), absentMillis);
         Consumer<Optional<Checkpoints.Saved>> choose = newest -> {
-            Optional<RepairPlan> plan = RepairPlan.choose(session.space(), survivors, newest, none);
+            Optional<RepairPlan> plan = RepairPlan.choose(session.space(), muster, newest, none);
             plan.flatMap(RepairPlan::checkpoint)
                     .ifPresent(saved -> noteBasis(saved.pointer().id().manifest()));
             then.accept(plan);
         };
-        if (checkpoints.committed().isEmpty()) {
+        if (checkpoints.committed().isEmpty() || muster.reports().isEmpty()) {
             choose.accept(Optional.empty());
             return;
         }

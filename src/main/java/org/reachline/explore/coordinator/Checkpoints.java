@@ -24,7 +24,6 @@ import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
-import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StoredFile;
@@ -54,6 +53,9 @@ final class Checkpoints {
     /** Log files that no checkpoint has, of workers that own nothing. Once they own shards again, they list them again. */
     private final Set<StoredFile> idleLogs = new LinkedHashSet<>();
 
+    /** The prefixes of the logs that the owners have brought from earlier attempts. No committed checkpoint need have them yet. */
+    private List<String> earlierLogs = List.of();
+
     /** The furthest first. Every new entry of the log names them, so that they outlast the attempt. */
     private final List<Pointer.Stranded> stranded = new ArrayList<>();
 
@@ -74,12 +76,12 @@ final class Checkpoints {
     /** A committed checkpoint. */
     record Saved(Pointer pointer, Manifest manifest) {}
 
-    /** A checkpoint whose files are on their way, and the lists of those that each owner has saved so far. */
+    /** A checkpoint whose files are on their way, and those that each owner has saved so far. */
     private record Draft(
             CheckpointId id,
             Manifest manifest,
             List<SearchParty> owners,
-            List<List<FileRange>> parts,
+            List<Note.Saved> parts,
             List<Sample> weights) {}
 
     Checkpoints(SearchSession session, Actor coordinator, CheckpointLog log, Supplier<List<SearchParty>> workers) {
@@ -128,6 +130,11 @@ final class Checkpoints {
     /** Notes that the search goes on from a checkpoint. Its files stay until a newer one is committed, however old it is. */
     void resume(Pointer pointer, Manifest manifest) {
         basis = new Saved(pointer, manifest);
+    }
+
+    /** The owners go on with these logs after a rollback. */
+    void keepLogs(List<String> prefixes) {
+        earlierLogs = prefixes;
     }
 
     /** Returns the checkpoint that the search stands on. */
@@ -218,11 +225,12 @@ final class Checkpoints {
         Sweep sweep = new Sweep(
                 next,
                 Stream.concat(kept.stream().map(Pointer::id), Stream.ofNullable(inDoubt))
-                        .toList());
+                        .toList(),
+                Stream.concat(earlierLogs.stream(), kept.stream().flatMap(one -> one.earlierLogs().stream())).distinct().toList());
         Set<Peer> others = new LinkedHashSet<>(session.plan().spares());
         others.add(session.environment().self());
-        List<String> liveLogs = workers.get().stream()
-                .map(seat -> CheckpointId.logPrefix(session.attempt(), seat.number()))
+        List<String> liveLogs = Stream.concat(earlierLogs.stream(), workers.get().stream()
+                .map(seat -> CheckpointId.logPrefix(session.attempt(), seat.number())))
                 .toList();
         for (StoredFile file : superseded) {
             others.addAll(file.holders());
@@ -264,9 +272,7 @@ final class Checkpoints {
     }
 
     private void add(Draft current, Note.Saved saved) {
-        current.parts()
-                .add(Stream.concat(saved.log().stream(), saved.snapshot().stream())
-                        .toList());
+        current.parts().add(saved);
         if (current.parts().size() == current.owners().size()) {
             draft = null;
             write(current);
@@ -274,8 +280,7 @@ final class Checkpoints {
     }
 
     private void write(Draft whole) {
-        Manifest manifest = whole.manifest()
-                .withFiles(whole.parts().stream().flatMap(List::stream).toList(), whole.weights());
+        Manifest manifest = whole.manifest().withParts(whole.parts(), whole.weights());
         write(
                 whole.id(),
                 whole.id().manifest(),
@@ -297,7 +302,8 @@ final class Checkpoints {
                         new StoredFile(name, holders),
                         manifest.busyNanos(),
                         manifest.states(),
-                        ahead));
+                        ahead,
+                        manifest.logsBefore(id.attempt())));
         coordinator.await(saved, pointer -> commit(pointer, manifest), this::giveUp);
     }
 

@@ -101,6 +101,11 @@ public final class Coordinator extends Actor {
         public void stopped() {
             finish(false, AfterCount.Findings.NONE);
         }
+
+        @Override
+        public void spoilt() {
+            restart = () -> recovery.findNewest(starts::startFrom);
+        }
     }
 
     /** The outcome is held back until {@code freed} completes. */

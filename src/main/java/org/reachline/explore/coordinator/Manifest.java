@@ -3,8 +3,10 @@ package org.reachline.explore.coordinator;
 import com.github.luben.zstd.Zstd;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.FileRange;
+import org.reachline.explore.message.Note;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.Sample;
@@ -80,6 +82,23 @@ record Manifest(
 
     Manifest withFiles(List<FileRange> stored, List<Sample> storedWeights) {
         return with(stored, storedWeights, index);
+    }
+
+    /** Takes the files that the owners have saved. */
+    Manifest withParts(List<Note.Saved> parts, List<Sample> storedWeights) {
+        return with(
+                parts.stream().flatMap(part -> Stream.concat(part.log().stream(), part.snapshot().stream())).toList(),
+                storedWeights,
+                index.withLogs(parts));
+    }
+
+    /** Returns the prefixes of its logs that were written before an attempt. */
+    List<String> logsBefore(long attempt) {
+        return ranges.stream()
+                .map(FileRange::prefix)
+                .distinct()
+                .filter(prefix -> CheckpointId.attemptOfLog(prefix).orElse(attempt) < attempt)
+                .toList();
     }
 
     /** Adds an index, unless the owners number their shards by another function than this one, as they do on disk. */

@@ -3,6 +3,7 @@ package org.reachline.explore.coordinator;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.model.task.JudgingRules;
@@ -15,11 +16,17 @@ import org.reachline.platform.store.Cbor;
  * @param manifest of the checkpoint. One that is mended gets a further one.
  * @param busyNanos the work that the checkpoint saves
  * @param stranded the checkpoints that are further than this one, or as far, but whose holders were silent
+ * @param earlierLogs the prefixes of those of its logs that earlier attempts wrote
  */
 record Pointer(
-        String release, CheckpointId id, StoredFile manifest, long busyNanos, long states, List<Stranded> stranded) {
+        String release, CheckpointId id, StoredFile manifest, long busyNanos, long states, List<Stranded> stranded, List<String> earlierLogs) {
     /** Raise it when a checkpoint's files, the packing of states or their shards change. {@code SavedCheckpointsTest} resumes samples of it. */
     private static final int VERSION = 2;
+
+    Pointer {
+        // An entry of an earlier build has none.
+        earlierLogs = Objects.requireNonNullElse(earlierLogs, List.of());
+    }
 
     /** A checkpoint that could not be read for want of one file, of which a silent node may have a copy. */
     record Stranded(Pointer pointer, StoredFile missing) {}
@@ -30,7 +37,7 @@ record Pointer(
     }
 
     Stranded strandedBy(StoredFile missing) {
-        return new Stranded(new Pointer(release, id, manifest, busyNanos, states, List.of()), missing);
+        return new Stranded(new Pointer(release, id, manifest, busyNanos, states, List.of(), earlierLogs), missing);
     }
 
     /** Reads the entries of a log, and passes over those of another format. */

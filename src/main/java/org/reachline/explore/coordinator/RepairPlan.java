@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleFunction;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.SearchParty;
@@ -19,14 +20,21 @@ import org.reachline.explore.shard.StateSpace;
  * How a search goes on with the tables of some survivors.
  *
  * @param checkpoint gives the lost shards what they held at its cut. Without one they begin empty.
+ * @param rollsBack whether the survivors return to that checkpoint too
  * @param patience for that checkpoint's files
  */
-record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpoint, ReaderPatience patience) {
+record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpoint, boolean rollsBack, ReaderPatience patience) {
     /** The part of an owner that has worked for longer takes many seconds to load and to catch up. */
     private static final long LEAST_NANOS_IF_HEAVY = TimeUnit.SECONDS.toNanos(40);
 
     /** To load a whole checkpoint takes as long as to make about a quarter of its states again. */
     private static final double WORTH_GOING_BACK = 4.0 / 3;
+
+    /** Packed states that are made again use no hints, and take so many times as long as they first did. */
+    private static final double COST_OF_REMAKING = 7;
+
+    /** To remove a state from a table, or to load it, takes about this part of the time that it took to find. */
+    private static final double COST_OF_READING = 0.3;
 
     private static final int BISECTIONS = 30;
 
@@ -34,15 +42,32 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
      * Returns the best use of the survivors, or nothing if the search should rather go back to its newest checkpoint. Its holders are
      * not waited for, since the survivors can do without them.
      */
-    static Optional<RepairPlan> choose(
+    static Optional<RepairPlan> choose(StateSpace space, Muster muster, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
+        Optional<RepairPlan> repair = muster.survivors().flatMap(survivors -> repair(space, survivors, newest, patience));
+        return newest.filter(_ -> !space.restoresSingleShards())
+                .flatMap(saved -> muster.survivorsAt(saved.pointer().id()))
+                .map(survivors -> new RepairPlan(survivors, newest, true, patience))
+                .filter(rollback -> areAtHand(rollback.files(), patience) && repair.map(rollback::isQuickerThan).orElse(true))
+                .or(() -> repair);
+    }
+
+    /** Compares this rollback with a repair from nothing, in the time that it takes to find one state. Both reach the count that the search had. */
+    private boolean isQuickerThan(RepairPlan repair) {
+        double lostPart = repair.survivors.lostPart();
+        double saved = (double) checkpoint.orElseThrow().manifest().states();
+        double found = Math.max(saved, (double) repair.survivors.asCheckpoint().states() / (1 - lostPart));
+        return (1 + COST_OF_READING) * (found - saved) + COST_OF_READING * survivors.lostPart() * saved < COST_OF_REMAKING * lostPart * found;
+    }
+
+    private static Optional<RepairPlan> repair(
             StateSpace space, SurvivingOwners survivors, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
-        RepairPlan alone = new RepairPlan(survivors, Optional.empty(), patience);
+        RepairPlan alone = new RepairPlan(survivors, Optional.empty(), false, patience);
         if (newest.isEmpty()) {
             return Optional.of(alone);
         }
         Manifest saved = newest.orElseThrow().manifest();
         Manifest kept = survivors.asCheckpoint();
-        RepairPlan helped = new RepairPlan(survivors, newest, patience);
+        RepairPlan helped = new RepairPlan(survivors, newest, false, patience);
         if (space.restoresSingleShards()
                 && survivors.contain(newest.orElseThrow().pointer().id())
                 && areAtHand(helped.files(), patience)) {
@@ -63,13 +88,13 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
                         .anyMatch(holder -> !patience.absentMillis().containsKey(holder.name())));
     }
 
-    /** Returns the files of the checkpoint that may have states of the lost shards. */
+    /** Returns the files of the checkpoint that may have states of the lost shards. A rollback also needs every snapshot, for the pending states and the counts. */
     List<StoredFile> files() {
         BitSet lost = survivors.lost();
         return checkpoint.map(Checkpoints.Saved::manifest).stream()
                 .flatMap(saved -> saved.ranges().stream()
                         .filter(range ->
-                                !numbersShardsAlike(saved) || saved.index().mayHold(range, lost)))
+                                (rollsBack && CheckpointId.attemptOfLog(range.prefix()).isEmpty()) || !numbersShardsAlike(saved) || saved.index().mayHold(range, lost)))
                 .flatMap(FileRange::files)
                 .toList();
     }
@@ -83,7 +108,7 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
 
     /** Returns how many owners should take part, if there are workers for them. */
     int mostOwners() {
-        return isHeavy() && !survivors.lost().isEmpty() ? Integer.MAX_VALUE : survivors.formerOwners();
+        return (rollsBack || isHeavy()) && !survivors.lost().isEmpty() ? Integer.MAX_VALUE : survivors.formerOwners();
     }
 
     /**
@@ -107,7 +132,7 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
                 Math.max(1, survivors.formerOwners() - survivors.workers().size());
         boolean replaced = owners.size() >= survivors.workers().size() + lostOwners;
         double[] parts = new double[owners.size()];
-        if (checkpoint.isPresent() && isHeavy()) {
+        if (checkpoint.isPresent() && (rollsBack || isHeavy())) {
             parts = fillLowest(
                     survivors.sharesOf(owners, division), lost, Math.max(lost / lostOwners / 2, lost / parts.length));
         } else {

@@ -65,6 +65,9 @@ final class SearchController {
 
         /** The search was told to stop at its first fault, and has met one. */
         void stopped();
+
+        /** A rollback has left the tables unfit for anything. */
+        void spoilt();
     }
 
     /** The roster has a ready worker. */
@@ -108,6 +111,11 @@ final class SearchController {
     void repair(RepairPlan plan) {
         phase = Progress.Phase.RESTORING;
         long sinceNanos = session.nanoTime();
+        if (plan.rollsBack()) {
+            new SearchRollback(session, parts, poller, plan, balancer.current())
+                    .start(() -> resume(session.nanoTime() - sinceNanos), parts.finish()::spoilt);
+            return;
+        }
         SearchRepair repair = new SearchRepair(session, parts, poller, plan, balancer.current());
         repair.start(last -> {
             long repairNanos = session.nanoTime() - sinceNanos;
@@ -142,13 +150,17 @@ final class SearchController {
     private void restore(Manifest from, ReaderPatience patience) {
         FileDealer.load(from.files(), balancer.current().owners(), patience, parts.waves(), poller, status -> {
             checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
-            CheckpointId restored =
-                    parts.checkpoints().basis().orElseThrow().pointer().id();
-            parts.ledger().noteContained(restored);
-            balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
-            saves.spacing.recordRestored(session.nanoTime());
-            parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _ -> search());
+            resume(0);
         });
+    }
+
+    /** The tables hold just the checkpoint that the search stands on. A move would cost about as much as this pause. */
+    private void resume(long pauseNanos) {
+        CheckpointId restored = parts.checkpoints().basis().orElseThrow().pointer().id();
+        parts.ledger().noteContained(restored);
+        balancer.adopt(balancer.current(), pauseNanos, parts.ledger().busyNanos());
+        saves.spacing.recordRestored(session.nanoTime());
+        parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _ -> search());
     }
 
     private void search() {

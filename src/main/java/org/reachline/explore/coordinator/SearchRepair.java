@@ -28,7 +28,7 @@ final class SearchRepair {
     private static final Logger LOG = LoggerFactory.getLogger(SearchRepair.class);
 
     /** The scheduler's log shows as much of a run's name. */
-    private static final int NAME_LENGTH = 8;
+    static final int NAME_LENGTH = 8;
 
     private final SearchSession session;
     private final SearchController.Parts parts;

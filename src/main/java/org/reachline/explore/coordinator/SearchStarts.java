@@ -1,6 +1,7 @@
 package org.reachline.explore.coordinator;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -60,10 +61,7 @@ final class SearchStarts {
         parts.roster()
                 .muster(
                         parts.handle().members(),
-                        found -> found.ifPresentOrElse(
-                                survivors -> recovery.planRepair(
-                                        survivors, plan -> plan.ifPresentOrElse(this::repair, doWithout)),
-                                doWithout));
+                        muster -> recovery.planRepair(muster, plan -> plan.ifPresentOrElse(this::repair, doWithout)));
     }
 
     /** Starts from the newest usable checkpoint, else from a kept graph, else from the entries. */
@@ -120,7 +118,8 @@ final class SearchStarts {
             return;
         }
         SurvivingOwners survivors = plan.survivors();
-        Manifest manifest = survivors.asCheckpoint();
+        Manifest manifest = plan.rollsBack() ? plan.checkpoint().orElseThrow().manifest() : survivors.asCheckpoint();
+        parts.checkpoints().keepLogs(plan.rollsBack() ? survivors.logs() : List.of());
         parts.roster().retain(Set.copyOf(survivors.workers()));
         prepare(manifest, true);
         parts.handle().show(parts.ledger().progress(Progress.Phase.RESTORING, survivors.formerOwners()));

@@ -59,6 +59,26 @@ final class SurvivingOwners {
         return usable.isEmpty() ? Optional.empty() : Optional.of(new SurvivingOwners(usable, searched, mustered));
     }
 
+    /**
+     * Returns those that can roll their tables back to a checkpoint, with the shards that they would then hold. Each vouches for its own, so they need not be
+     * of one start. Where two do not fit together, the later start's is taken.
+     */
+    static Optional<SurvivingOwners> rolledBack(List<SearchParty> mustered, List<KeptShards> reports, CheckpointId checkpoint) {
+        List<KeptShards> usable = new ArrayList<>();
+        BitSet held = new BitSet();
+        reports.stream()
+                .sorted(Comparator.comparing((KeptShards one) -> one.past().start(), SearchPast.Start.OLDEST_FIRST.reversed()).thenComparingInt(KeptShards::worker))
+                .flatMap(one -> one.rolledBackTo(checkpoint).stream())
+                .forEachOrdered(one -> {
+                    BitSet shards = BitSet.valueOf(one.unmoved());
+                    if (usable.isEmpty() || (Arrays.equals(one.function(), usable.getFirst().function()) && !shards.intersects(held))) {
+                        usable.add(one);
+                        held.or(shards);
+                    }
+                });
+        return usable.isEmpty() ? Optional.empty() : Optional.of(new SurvivingOwners(usable, false, mustered));
+    }
+
     private static List<KeptShards> withoutGaps(List<KeptShards> all) {
         List<KeptShards> left = new ArrayList<>(all);
         for (KeptShards sender : all) {
@@ -73,6 +93,16 @@ final class SurvivingOwners {
 
     List<SearchParty> workers() {
         return workers;
+    }
+
+    /** Returns the prefixes of the logs that they keep in a rollback. */
+    List<String> logs() {
+        return tables.stream().flatMap(one -> one.fallbacks().stream()).flatMap(fallback -> fallback.logs().stream()).toList();
+    }
+
+    /** Returns the part of all shards that is lost. */
+    double lostPart() {
+        return (double) lost().cardinality() / ShardMap.SHARDS;
     }
 
     /** Returns how many owners the search had. */

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -93,13 +92,13 @@ final class WorkerRoster {
     }
 
     /** Calls a worker on each of the members' threads, and gives what those hold of earlier attempts. The others can only be dismissed. */
-    void muster(List<Assignment.Member> members, Consumer<Optional<SurvivingOwners>> then) {
+    void muster(List<Assignment.Member> members, Consumer<Muster> then) {
         enlist(
                 members,
                 Integer.MAX_VALUE,
                 new WaveOrder.Muster(session.plan()),
-                status -> then.accept(SurvivingOwners.among(
-                        ready,
+                status -> then.accept(new Muster(
+                        ready(),
                         status.notesOf(Note.Survived.class).stream()
                                 .map(Note.Survived::shards)
                                 .toList())));

@@ -1,8 +1,10 @@
 package org.reachline.explore.message;
 
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Names a checkpoint of a run, and its files. The checkpoints of one attempt also share their workers' logs. */
+/** Names a checkpoint of a run, and its files. The checkpoints of one attempt also share their workers' logs, and a rollback passes those on to the next. */
 public record CheckpointId(long attempt, int number) {
     static final String SPILL = "spill";
 
@@ -25,6 +27,12 @@ public record CheckpointId(long attempt, int number) {
     /** Files of states that do not fit in memory are of no checkpoint, and only of use to their attempt. */
     public static String spillPrefix(long attempt, int worker) {
         return SPILL + "-" + attempt + "-log-" + worker + "-";
+    }
+
+    /** Returns the attempt that wrote the files with a prefix, if they are a log. */
+    public static OptionalLong attemptOfLog(String prefix) {
+        Matcher name = FILE_NAME.matcher(prefix);
+        return name.matches() && name.group(2) == null ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
     }
 
     public static String logPrefix(long attempt, int worker) {

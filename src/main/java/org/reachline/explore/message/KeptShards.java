@@ -1,5 +1,8 @@
 package org.reachline.explore.message;
 
+import java.util.List;
+import java.util.Optional;
+
 /**
  * What a worker still holds from an earlier attempt.
  *
@@ -27,7 +30,24 @@ public record KeptShards(
         BatchCounts batches,
         long states,
         long pendingWork,
-        long busyNanos) {
+        long busyNanos,
+        List<Fallback> fallbacks) {
+    /**
+     * A checkpoint to which it can roll its tables back.
+     *
+     * @param shards those that it has owned ever since. It would then hold just their states of that checkpoint.
+     * @param logs the prefixes of the files that it would keep as its log
+     */
+    public record Fallback(CheckpointId checkpoint, long[] shards, List<String> logs) {}
+
+    /** Returns what it would hold after a rollback, if it can make that. The states, the work and the times stay the present ones. */
+    public Optional<KeptShards> rolledBackTo(CheckpointId checkpoint) {
+        return fallbacks.stream()
+                .filter(fallback -> fallback.checkpoint().equals(checkpoint))
+                .findAny()
+                .map(fallback -> new KeptShards(worker, past, encoding, function, epoch, index, false, fallback.shards(), fallback.shards(), batches, states, pendingWork, busyNanos, List.of(fallback)));
+    }
+
     /**
      * The batches of that epoch, by the index of the owner at the other end.
      *

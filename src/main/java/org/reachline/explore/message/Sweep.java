@@ -6,8 +6,10 @@ import java.util.regex.Matcher;
 /**
  * Says which of a run's files are garbage: those of all checkpoints before one, except a few. It needs no list of files,
  * so it also finds those that a crash or a failed checkpoint left. It is harmless however late it arrives.
+ *
+ * @param keptLogs the prefixes of the logs that have outlasted their attempts
  */
-public record Sweep(CheckpointId before, List<CheckpointId> kept) {
+public record Sweep(CheckpointId before, List<CheckpointId> kept, List<String> keptLogs) {
     public boolean removes(String file) {
         Matcher name = CheckpointId.FILE_NAME.matcher(file);
         if (!name.matches()) {
@@ -16,7 +18,8 @@ public record Sweep(CheckpointId before, List<CheckpointId> kept) {
         long attempt = Long.parseLong(name.group(1));
         if (name.group(2) == null) {
             return attempt < before.attempt()
-                    && (file.startsWith(CheckpointId.SPILL) || kept.stream().noneMatch(id -> id.attempt() == attempt));
+                    && (file.startsWith(CheckpointId.SPILL) || kept.stream().noneMatch(id -> id.attempt() == attempt))
+                    && keptLogs.stream().noneMatch(file::startsWith);
         }
         int number = Integer.parseInt(name.group(2));
         boolean earlier = attempt < before.attempt() || (attempt == before.attempt() && number < before.number());

@@ -55,6 +55,14 @@ public sealed interface WaveOrder {
      */
     record Refire(@Nullable CheckpointId restored) implements WaveOrder {}
 
+    /**
+     * Begins an epoch in which the search returns to a checkpoint, as {@link org.reachline.explore.shard.ShardRepair} says. Each worker removes the states that it
+     * has gained since. A {@link Load} and a {@link Match} follow.
+     *
+     * @param lost the shards that are then empty, as {@link java.util.BitSet#toLongArray()} gives them
+     */
+    record RollBack(Assign assignment, long[] lost, CheckpointId checkpoint) implements WaveOrder {}
+
     /** Makes the first owner add the task's entry states. */
     record Begin() implements WaveOrder {}
 

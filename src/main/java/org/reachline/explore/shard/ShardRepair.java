@@ -8,6 +8,9 @@ import java.util.BitSet;
  * <p>The lost shards are dealt out empty, or as they were in a checkpoint. Every owner then fires the steps of its expanded states again, or reads their successors
  * from a log, and sends on just those that lie in lost shards. Afterwards each successor of an expanded state is again held by its owner, and the search can go on. See
  * {@code journal/mending-a-search.md}.
+ *
+ * <p>Shards that keep a {@linkplain ShardSnapshots#takeLogged log} have a second way, the <i>rollback</i>. Each owner removes the states that it has logged since a
+ * checkpoint, and the rest of that checkpoint is loaded. The search then stands just where it did.
  */
 public interface ShardRepair {
     int NO_CHECKPOINT = Integer.MAX_VALUE;
@@ -31,10 +34,23 @@ public interface ShardRepair {
 
     /**
      * Takes from a batch of a checkpoint just the states of the lost shards, before any owner refires. All other shards must hold at least what
-     * they held in that checkpoint. See {@link StateSpace#restoresSingleShards}.
+     * they held in that checkpoint. See {@link StateSpace#restoresSingleShards}. In a rollback it also takes all pending states and counts.
      */
     default void restoreLost(byte[] batch) {
         throw new UnsupportedOperationException("these shards are restored only all together");
+    }
+
+    /**
+     * Drops all pending states, the counts, and the states that are yet to be taken for the log. Nothing is outgoing. The next map is then assigned, the later part
+     * of the log {@linkplain #forget forgotten}, and the checkpoint {@linkplain #restoreLost loaded}.
+     */
+    default void beginRollback(ShardMap next, BitSet lost) {
+        throw new UnsupportedOperationException("these shards keep no log");
+    }
+
+    /** Removes the states of a batch of its own log, as far as it holds them. */
+    default void forget(byte[] logged) {
+        throw new UnsupportedOperationException("these shards keep no log");
     }
 
     /** Makes {@link ShardExchange#settle} fire the steps into the lost shards again. Entries may be added once all owners have settled.

@@ -112,7 +112,7 @@ public interface StateSpace {
         return Tuning.PLAIN;
     }
 
-    /** Whether its shards can {@link ShardRepair#restoreLost}. */
+    /** Whether a repair can {@link ShardRepair#restoreLost} while the other shards stay as they are. If not, its shards can {@link ShardRepair#beginRollback}. */
     default boolean restoresSingleShards() {
         return false;
     }

@@ -1,10 +1,7 @@
 package org.reachline.explore.untimed;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Iterator;
-import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.untimed.table.StateWidths;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.StateBuffer;
@@ -23,11 +20,10 @@ final class PackedRepair implements AutoCloseable {
     private static final int CHUNK_STATES = 256;
 
     private final Tables tables;
-    private final BitSet lost;
+    private final LostShards lost;
     private final PackedHistory.Work work;
     private final StateWidths shape;
     private final BatchCodec codec;
-    private final LowBitsHash hash;
     private final Expansion expansion;
 
     /** Successors that have not yet been looked up. */
@@ -68,10 +64,9 @@ final class PackedRepair implements AutoCloseable {
     /** The expansion has counted no state of the work. */
     PackedRepair(
             Tables tables,
-            BitSet lost,
+            LostShards lost,
             PackedHistory.Work work,
             StateGraph graph,
-            ShardMap map,
             Expansion expansion,
             MemoryPool memory) {
         this.tables = tables;
@@ -80,7 +75,6 @@ final class PackedRepair implements AutoCloseable {
         this.expansion = expansion;
         shape = StateWidths.of(graph);
         codec = new BatchCodec(shape);
-        hash = new LowBitsHash(shape, LowBitsHash.bitsOf(shape, map.function()));
         arrived = new StateQueue(shape, memory);
         remade = new StateQueue(shape, memory);
         unread = new StateQueue(shape, memory);
@@ -95,7 +89,7 @@ final class PackedRepair implements AutoCloseable {
             return;
         }
         int fresh = tables.keepNew(states, count);
-        int ofLost = lostFirst(states, fresh);
+        int ofLost = lost.moveToFront(states, fresh);
         remade.add(states, ofLost);
         tables.addPending(Arrays.copyOfRange(states, ofLost * shape.words(), fresh * shape.words()), fresh - ofLost);
     }
@@ -121,7 +115,7 @@ final class PackedRepair implements AutoCloseable {
             }
             case SENT -> {
                 int count = readChunk(work.sent());
-                tables.route(chunk, lostFirst(chunk, count));
+                tables.route(chunk, lost.moveToFront(chunk, count));
                 stage = count == 0 ? Stage.LOST : stage;
             }
 
@@ -176,23 +170,9 @@ final class PackedRepair implements AutoCloseable {
     private void takeSuccessors(StateBuffer buffer) {
         int count = buffer.length() / shape.words();
         if (stage != Stage.PENDING) {
-            tables.route(buffer.words(), stage == Stage.VISITED ? lostFirst(buffer.words(), count) : count);
+            tables.route(buffer.words(), stage == Stage.VISITED ? lost.moveToFront(buffer.words(), count) : count);
         }
         buffer.setLength(0);
-    }
-
-    /** Moves those of the first {@code count} states that lie in lost shards to the front, and returns how many they are. */
-    private int lostFirst(long[] states, int count) {
-        int words = shape.words();
-        int front = 0;
-        for (int at = 0; at < count * words; at += words) {
-            if (lost.get(hash.shardOf(states, at))) {
-                for (int word = 0; word < words; word++) {
-                    LongArrays.swap(states, front++, at + word);
-                }
-            }
-        }
-        return front / words;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.reachline.explore.untimed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
@@ -72,10 +74,14 @@ final class PackedShards implements MemoryShards {
     private long expandedSinceSample;
 
     private @Nullable PackedRepair repair;
+
+    /** The shards that the latest rollback has to load. */
+    private @Nullable LostShards toLoad;
+
     private final PackedHistory history;
     private boolean expectsRepairs;
 
-    /** The log begins anew with each attempt. After a repair it rests until the next checkpoint, which writes all states to it. */
+    /** The log begins anew with a repair. It then rests until the next checkpoint, which writes all states to it. */
     private boolean logLacksStates;
 
     /** Whether the history has had its chance to begin under the present map. */
@@ -161,12 +167,16 @@ final class PackedShards implements MemoryShards {
         if (kind == BatchKind.SUCCESSORS) {
             addSuccessors(arrived, count);
         } else if (kind == BatchKind.KNOWN) {
-            keepNew(arrived, routes.known().takeForeign(arrived, count));
+            addKnown(arrived, count);
         } else {
             int own = routes.pending().takeForeign(arrived, count);
             pending.add(arrived, own);
             keepNew(arrived, own);
         }
+    }
+
+    private void addKnown(long[] known, int count) {
+        keepNew(known, routes.known().takeForeign(known, count));
     }
 
     @Override
@@ -203,7 +213,34 @@ final class PackedShards implements MemoryShards {
         });
         expansion.dropInherited();
         // Successors may arrive before this owner is told to refire, so it begins at once.
-        repair = new PackedRepair(new RepairedTables(), lost, work, graph, routes.map(), expansion, memory);
+        repair = new PackedRepair(new RepairedTables(), new LostShards(lost, shape, routes.map()), work, graph, expansion, memory);
+    }
+
+    @Override
+    public void beginRollback(ShardMap next, BitSet lost) {
+        log.take(true).ifPresent(this::forget);
+        pending.close();
+        history.close();
+        var _ = expansion.takeTallies();
+        toLoad = new LostShards(lost, shape, next);
+        // No state of a shard that it is about to lose will be left, so there is nothing to sift for.
+        routes = new Routes(shape, new ShardMap(next.function(), new short[0]), -1);
+    }
+
+    @Override
+    public void forget(byte[] logged) {
+        long[] found = read(logged);
+        count(found, visited.remove(found, codec.countOf(logged)), -1);
+    }
+
+    @Override
+    public void restoreLost(byte[] batch) {
+        if (BatchKind.of(batch) == BatchKind.KNOWN) {
+            long[] saved = read(batch);
+            addKnown(saved, requireNonNull(toLoad).moveToFront(saved, codec.countOf(batch)));
+        } else {
+            absorb(batch);
+        }
     }
 
     @Override
@@ -308,14 +345,19 @@ final class PackedShards implements MemoryShards {
     /** Does the same, but logs nothing. */
     private int visit(long[] own, int count) {
         int fresh = visited.keepNew(own, count);
+        count(own, fresh, 1);
+        return fresh;
+    }
+
+    /** Changes the counts of the configurations by 1 or -1 for each of the first states. */
+    private void count(long[] own, int count, int change) {
         if (states.length == 1) {
-            states[0] += fresh;
+            states[0] += (long) change * count;
         } else {
-            for (int index = 0; index < fresh; index++) {
-                states[graph.configurationOf(own[index * shape.words()])]++;
+            for (int index = 0; index < count; index++) {
+                states[graph.configurationOf(own[index * shape.words()])] += change;
             }
         }
-        return fresh;
     }
 
     @Override

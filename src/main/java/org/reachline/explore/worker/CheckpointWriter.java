@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
@@ -16,8 +17,8 @@ import org.reachline.explore.shard.ShardSnapshots;
  * Used by that worker's thread.
  */
 final class CheckpointWriter {
-    private final int checkpoint;
-    private final FileSeries log;
+    private final CheckpointId checkpoint;
+    private final OwnerLog log;
     private final FileSeries snapshot;
     private final Iterator<byte[]> unlogged;
     private final Iterator<byte[]> batches;
@@ -31,8 +32,8 @@ final class CheckpointWriter {
     private boolean holding = true;
 
     CheckpointWriter(
-            int checkpoint,
-            FileSeries log,
+            CheckpointId checkpoint,
+            OwnerLog log,
             FileSeries snapshot,
             ShardSnapshots shards,
             boolean copied,
@@ -81,13 +82,14 @@ final class CheckpointWriter {
         }
         if (!snapshot.writing() && !log.writing()) {
             holding = false;
+            log.mark(checkpoint);
             notes.accept(new Note.Written(clock.getAsLong() - startNanos));
             if (withoutLog) {
                 secureSnapshot(List.of());
                 // If this succeeds, the next checkpoint can use the log again.
-                log.secure(log.size(), owners, _ -> {}, _ -> {});
+                log.secure(owners, _ -> {}, _ -> {});
             } else {
-                log.secure(log.size(), owners, this::secureSnapshot, this::giveUp);
+                log.secure(owners, this::secureSnapshot, this::giveUp);
             }
         }
         return false;
@@ -97,12 +99,12 @@ final class CheckpointWriter {
         snapshot.secure(
                 snapshot.size(),
                 owners,
-                files -> notes.accept(new Note.Saved(checkpoint, logged, files)),
+                files -> notes.accept(new Note.Saved(checkpoint.number(), logged, files)),
                 this::giveUp);
     }
 
     private void giveUp(Throwable cause) {
         snapshot.deleteUnsecured();
-        notes.accept(new Note.NotSaved(checkpoint, cause.toString()));
+        notes.accept(new Note.NotSaved(checkpoint.number(), cause.toString()));
     }
 }

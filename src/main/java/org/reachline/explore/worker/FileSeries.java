@@ -9,12 +9,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.StoredFile;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -41,6 +43,9 @@ final class FileSeries {
     /** The secured files whose copy is gone, is on a node that does not answer, or could now be further away. */
     private final BitSet alone = new BitSet();
 
+    /** Completes once all files that were begun are written, and fails if one is not. */
+    private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+
     private int begun;
     private int writing;
     private int failuresInARow;
@@ -52,8 +57,40 @@ final class FileSeries {
         this.prefix = prefix;
     }
 
+    /** Returns the same files for the worker of a later attempt, which adds none. This is no longer used. */
+    FileSeries passTo(SearchSession laterSession, Actor laterWorker) {
+        FileSeries passed = new FileSeries(laterSession, laterWorker, prefix);
+        passed.secured.addAll(secured);
+        passed.alone.or(alone);
+        passed.written = written;
+        passed.begun = begun;
+        return passed;
+    }
+
+    String prefix() {
+        return prefix;
+    }
+
     int size() {
         return begun;
+    }
+
+    CompletableFuture<Void> written() {
+        return written;
+    }
+
+    /** Returns its files from a number on. */
+    Stream<StoredFile> filesFrom(int first) {
+        return IntStream.range(first, begun)
+                .mapToObj(number -> new StoredFile(prefix + number, number < secured.size() ? secured.get(number) : List.of(session.environment().self())));
+    }
+
+    /** Deletes all files but the first so many. None is being written or secured, and none is added afterwards. */
+    void truncate(int count) {
+        deleteFrom(count);
+        begun = count;
+        secured.subList(Math.min(count, secured.size()), secured.size()).clear();
+        alone.clear(count, Integer.MAX_VALUE);
     }
 
     /** Whether the worker should wait before it makes another batch. It is woken when a write ends. */
@@ -78,7 +115,9 @@ final class FileSeries {
     void write(byte[] content) {
         if (failure == null) {
             writing++;
-            worker.await(session.files().write(prefix + begun++, content), _ -> writing--, cause -> {
+            CompletableFuture<Void> write = session.files().write(prefix + begun++, content);
+            written = CompletableFuture.allOf(written, write);
+            worker.await(write, _ -> writing--, cause -> {
                 writing--;
                 failure = cause;
                 deleteUnsecured();
@@ -119,10 +158,11 @@ final class FileSeries {
 
     /** Deletes the files that no checkpoint can have. */
     void deleteUnsecured() {
-        for (int number = secured.size(); number < begun; number++) {
-            session.files()
-                    .delete(prefix + number, List.of(session.environment().self()));
-        }
+        deleteFrom(secured.size());
+    }
+
+    private void deleteFrom(int first) {
+        filesFrom(first).forEach(file -> session.files().delete(file.name(), file.holders()));
     }
 
     /** One checkpoint's way through the files. One that was given up may still be on its way. */

@@ -14,20 +14,21 @@ import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.ShardSnapshots;
 
 /** One owner's files in the checkpoints of an attempt: its log, which they share, and a snapshot for each. Used by that worker's thread. */
-final class OwnerFiles implements AutoCloseable {
+final class OwnerFiles {
     private final SearchSession session;
     private final Actor worker;
     private final SearchParty seat;
     private final Consumer<Note> notes;
-    private final FileSeries log;
+    private final OwnerLog log;
     private @Nullable CheckpointWriter writer;
 
-    OwnerFiles(SearchSession session, Actor worker, SearchParty seat, Consumer<Note> notes) {
+    OwnerFiles(SearchSession session, Actor worker, SearchParty seat, OwnerLog log, Consumer<Note> notes) {
         this.session = session;
         this.worker = worker;
         this.seat = seat;
         this.notes = notes;
-        log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
+        this.log = log;
+        log.openFor(session, worker, seat);
     }
 
     /** Whether the states must stay as they are, since a snapshot is being taken. */
@@ -56,12 +57,11 @@ final class OwnerFiles implements AutoCloseable {
         }
         extendLog(shards, true);
         shards.weigh().ifPresent(weights -> notes.accept(new Note.Weighed(weights)));
-        String prefix = new CheckpointId(session.attempt(), order.checkpoint()).snapshotPrefix(seat.number());
-
+        CheckpointId checkpoint = new CheckpointId(session.attempt(), order.checkpoint());
         writer = new CheckpointWriter(
-                order.checkpoint(),
+                checkpoint,
                 log,
-                new FileSeries(session, worker, prefix),
+                new FileSeries(session, worker, checkpoint.snapshotPrefix(seat.number())),
                 shards,
                 !session.isAlone(owners),
                 threads,
@@ -81,10 +81,5 @@ final class OwnerFiles implements AutoCloseable {
                         .map(WaveOrder.Reading::file)
                         .toList(),
                 notes);
-    }
-
-    @Override
-    public void close() {
-        log.deleteUnsecured();
     }
 }

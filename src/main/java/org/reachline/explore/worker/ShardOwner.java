@@ -39,6 +39,7 @@ final class ShardOwner implements AutoCloseable {
     private final Actor worker;
     private final SearchParty seat;
     private final BiConsumer<SearchParty, SearchMessage> network;
+    private final OwnerLog log;
     private final OwnerFiles files;
     private final OwnerCount count;
     private final boolean setsNeedRounds;
@@ -83,9 +84,8 @@ final class ShardOwner implements AutoCloseable {
         MemoryPool memory = session.environment().memory();
         Note room = new Note.Room(seat.node(), Math.max(1, memory.surelyGrantedBytes() - memory.usedBytes()));
         Shards shards = Tables.open(session, seat, join);
-        ShardOwner owner = new ShardOwner(session, worker, seat, join, shards, network);
-        owner.surviving =
-                shards instanceof MemoryShards inMemory ? new SurvivingTables(inMemory, join.encoding()) : null;
+        SurvivingTables tables = shards instanceof MemoryShards inMemory ? new SurvivingTables(inMemory, join.encoding()) : null;
+        ShardOwner owner = new ShardOwner(session, worker, seat, join, shards, tables, network);
         owner.notes.add(room);
         return owner;
     }
@@ -103,8 +103,8 @@ final class ShardOwner implements AutoCloseable {
                 seat,
                 new WaveOrder.Join(session.plan(), tables.encoding, null),
                 tables.shards,
+                tables,
                 network);
-        owner.surviving = tables;
         owner.notes.addAll(tables.muster(seat.number()));
         return owner;
     }
@@ -115,12 +115,14 @@ final class ShardOwner implements AutoCloseable {
             SearchParty seat,
             WaveOrder.Join join,
             Shards shards,
+            @Nullable SurvivingTables surviving,
             BiConsumer<SearchParty, SearchMessage> network) {
         this.session = session;
         this.worker = worker;
         this.seat = seat;
         this.network = network;
         this.shards = shards;
+        this.surviving = surviving;
         setsNeedRounds = session.space().tuning().needsRounds()
                 && join.spill() == null
                 && session.space().stretches(join.encoding()).isEmpty();
@@ -134,7 +136,8 @@ final class ShardOwner implements AutoCloseable {
                 || session.space().stretches(join.encoding()).isPresent()) {
             scout.close();
         }
-        files = new OwnerFiles(session, worker, seat, notes::add);
+        log = surviving == null ? new OwnerLog() : surviving.log;
+        files = new OwnerFiles(session, worker, seat, log, notes::add);
         count = new OwnerCount(session.environment(), worker, notes::add);
     }
 
@@ -145,6 +148,8 @@ final class ShardOwner implements AutoCloseable {
             flush(flush, requireNonNull(surviving));
         } else if (order instanceof WaveOrder.Repair repair) {
             repair(repair, requireNonNull(surviving));
+        } else if (order instanceof WaveOrder.RollBack rollBack) {
+            rollBack(rollBack, requireNonNull(surviving));
         }
         if (exchange == null) {
             return;
@@ -184,7 +189,11 @@ final class ShardOwner implements AutoCloseable {
             case WaveOrder.ListMarkings list -> forward().listWhileCounting(list.mostMarkings(), list.mostBytes());
             case WaveOrder.KeepParts _ -> count.keepParts();
             case WaveOrder.Save save -> save(save, exchange.owners());
-            case WaveOrder.Match match -> noteCheckpoint(match.checkpoint());
+            case WaveOrder.Match(CheckpointId checkpoint) -> {
+                noteCheckpoint(checkpoint);
+                files.extendLog(forward(), true);
+                log.mark(checkpoint);
+            }
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
                 scout.close();
                 surviving = owning ? surviving : null;
@@ -204,6 +213,7 @@ final class ShardOwner implements AutoCloseable {
                     WaveOrder.Assign _,
                     WaveOrder.Flush _,
                     WaveOrder.Repair _,
+                    WaveOrder.RollBack _,
                     WaveOrder.Leave _ -> {}
         }
     }
@@ -416,7 +426,7 @@ final class ShardOwner implements AutoCloseable {
                     ? new RoundKeeper(shards, exchange, self, ofZones)
                     : null;
             shards.assign(order.map(), self);
-
+            log.assign(order.map(), self);
             acceptEarly();
         }
     }
@@ -446,10 +456,18 @@ final class ShardOwner implements AutoCloseable {
 
     private void repair(WaveOrder.Repair order, SurvivingTables tables) {
         BitSet lost = BitSet.valueOf(order.lost());
+        log.beginAnew();
         tables.keepOnly(
                 order.assignment().map().shardsOf(order.assignment().owners().indexOf(seat)), lost);
         assign(order.assignment());
         tables.shards.beginRepair(lost);
+        repairing = true;
+    }
+
+    private void rollBack(WaveOrder.RollBack order, SurvivingTables tables) {
+        tables.beginRollback(order.assignment().map(), BitSet.valueOf(order.lost()));
+        assign(order.assignment());
+        reader = new RollbackReader(session, worker, log, order.checkpoint(), tables.shards::forget, notes::add);
         repairing = true;
     }
 
@@ -469,7 +487,6 @@ final class ShardOwner implements AutoCloseable {
             return null;
         }
         scout.close();
-        files.close();
         return surviving;
     }
 
@@ -501,7 +518,7 @@ final class ShardOwner implements AutoCloseable {
     public void close() {
         scout.close();
         shards.close();
-        files.close();
+        log.close();
         session.noteSpilled(seat, 0);
     }
 }

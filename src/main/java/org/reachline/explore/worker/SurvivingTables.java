@@ -34,6 +34,7 @@ import org.reachline.platform.failure.NoVerdictException;
 final class SurvivingTables implements AutoCloseable {
     final MemoryShards shards;
     final byte[] encoding;
+    final OwnerLog log = new OwnerLog();
 
     private final SightingLog sightings = new SightingLog();
     private final Queue<CheckpointId> contained = EvictingQueue.create(CheckpointLog.KEPT);
@@ -147,7 +148,8 @@ final class SurvivingTables implements AutoCloseable {
                 links.counts(),
                 searched ? heldStates() : Math.min(heldStates(), statesBeforeEpoch),
                 shards.pendingWork(),
-                busyNanos);
+                busyNanos,
+                log.fallbacks());
         return Stream.<Note>concat(
                         Stream.of(new Note.Survived(kept)),
                         sightings.list().stream().map(Note.Sighted::new))
@@ -181,6 +183,14 @@ final class SurvivingTables implements AutoCloseable {
         whole = kept;
     }
 
+    /** Drops all that is outgoing or pending. No shard is whole again before the search goes on. */
+    void beginRollback(ShardMap next, BitSet lost) {
+        shards.resume();
+        dropOutgoing();
+        shards.beginRollback(next, lost);
+        whole.clear();
+    }
+
     /** Gives shards that are judging their forward tables back, and returns whether it could. */
     static boolean turnsForward(BackwardShards backward) {
         try {
@@ -208,5 +218,6 @@ final class SurvivingTables implements AutoCloseable {
     @Override
     public void close() {
         shards.close();
+        log.close();
     }
 }

@@ -20,13 +20,13 @@ class PointerTest {
 
     @Test
     void aCheckpointOfAnotherFormatOrOfOtherRulesOfJudgingIsNotResumed() {
-        Pointer own = new Pointer(Pointer.format(), ID, MANIFEST, 9, 0, List.of());
+        Pointer own = new Pointer(Pointer.format(), ID, MANIFEST, 9, 0, List.of(), List.of());
         int rules = JudgingRules.CURRENT.engines();
         String earlierRules = Pointer.format().replace("/" + rules, "/" + (rules - 1));
         List<byte[]> entries = List.of(
                 Cbor.write(new NumberedPointer(5, ID, MANIFEST.holders(), 9)),
-                Cbor.write(new Pointer(Pointer.format() + "0", ID, MANIFEST, 9, 0, List.of())),
-                Cbor.write(new Pointer(earlierRules, ID, MANIFEST, 9, 0, List.of())),
+                Cbor.write(new Pointer(Pointer.format() + "0", ID, MANIFEST, 9, 0, List.of(), List.of())),
+                Cbor.write(new Pointer(earlierRules, ID, MANIFEST, 9, 0, List.of(), List.of())),
                 Cbor.write(own));
         assertThat(Pointer.readAll(entries)).containsExactly(own);
     }

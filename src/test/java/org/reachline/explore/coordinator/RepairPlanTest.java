@@ -40,7 +40,7 @@ class RepairPlanTest {
             .toList();
     private static final CheckpointId ID = new CheckpointId(3, 2);
     private static final Pointer POINTER =
-            new Pointer(Pointer.format(), ID, new StoredFile(ID.manifest(), List.of(NODE)), 9, 0, List.of());
+            new Pointer(Pointer.format(), ID, new StoredFile(ID.manifest(), List.of(NODE)), 9, 0, List.of(), List.of());
     private static final Checkpoints.Saved SAVED = new Checkpoints.Saved(POINTER, Manifest.empty(new byte[0]));
 
     @Test
@@ -131,11 +131,11 @@ class RepairPlanTest {
             own.set(owner * ShardMap.SHARDS / 4, (owner + 1) * ShardMap.SHARDS / 4);
             long[] shards = own.toLongArray();
             kept.add(new KeptShards(
-                    owner, past, new byte[0], new byte[0], 1, owner, true, shards, shards, none, 100, 1, 0));
+                    owner, past, new byte[0], new byte[0], 1, owner, true, shards, shards, none, 100, 1, 0, List.of()));
         }
         return RepairPlan.choose(
                 SPACE,
-                SurvivingOwners.among(WORKERS, kept).orElseThrow(),
+                new Muster(WORKERS, kept),
                 Optional.of(new Checkpoints.Saved(POINTER, saved)),
                 ReaderPatience.ENDLESS);
     }

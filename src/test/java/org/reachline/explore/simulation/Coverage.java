@@ -79,6 +79,7 @@ final class Coverage {
         REPAIRED,
         REPAIRED_FROM_A_CHECKPOINT,
         REPAIRED_WITHOUT_AN_UNREAD_FILE,
+        ROLLED_BACK,
         SAVED_BEFORE_A_MOVE,
         RESENT_BATCHES
     }
@@ -96,6 +97,9 @@ final class Coverage {
 
     /** The attempts whose owners were told to fire steps again. */
     final Set<Long> refired = new HashSet<>();
+
+    /** By attempt: how many shards its rollback was to load. */
+    final Map<Long, Integer> rolledBack = new TreeMap<>();
 
     /** The attempts whose owners have turned backward. */
     final Set<Long> judging = new HashSet<>();
@@ -169,6 +173,9 @@ final class Coverage {
                     lostShards.containsKey(attempt)
                             && !refired.contains(attempt)
                             && !load.readings().isEmpty());
+        } else if (order instanceof WaveOrder.RollBack rollBack) {
+            rolledBack.put(attempt, BitSet.valueOf(rollBack.lost()).cardinality());
+            reached.add(Feature.ROLLED_BACK);
         } else if (order instanceof WaveOrder.Refire) {
             refired.add(attempt);
         }

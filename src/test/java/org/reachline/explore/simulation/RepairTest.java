@@ -21,6 +21,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.explore.Assignment;
+import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
@@ -173,7 +174,7 @@ class RepairTest {
             world.timeline.runUntil(() -> false, Duration.ofMinutes(2));
             assertThat(world.peers)
                     .allMatch(peer -> world.node(peer).memory().usedBytes() == 0, "has freed its memory");
-            return !world.coverage.refired.isEmpty();
+            return !world.coverage.refired.isEmpty() || !world.coverage.rolledBack.isEmpty();
         }
     }
 
@@ -327,6 +328,76 @@ class RepairTest {
         assertThat(reached)
                 .contains(
                         Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT, Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE);
+    }
+
+    /** The survivors have gained states since the checkpoint, with odd seeds by a move too. Each further loss comes in mid-rollback, or before or after the next checkpoint. */
+    @ParameterizedTest
+    @EnumSource(names = {"PACKED", "HINTED"})
+    void anUntimedSearchRollsItsSurvivorsBackAndLoadsOnlyTheOtherShards(Kind kind) {
+        List<Integer> loadedShards = new ArrayList<>();
+        assertMostResume(seed -> {
+            Search search = new Search(kind, seed, Duration.ofMillis(500));
+            search.runToPart(0.3);
+            int commits = search.world.catalog.commits();
+            search.runUntil(() -> search.world.catalog.commits() > commits);
+            if (seed % 2 == 1) {
+                search.group.add(search.world.peers.getLast());
+                search.attempt.resize(search.group.stream().map(peer -> new Assignment.Member(peer, 1)).toList());
+            }
+            for (int fault = 0; fault < 5 && search.runFor(fault % 2 == 0 ? 4_000 : 500); fault++) {
+                search.group.add(search.group.remove(search.world.random.nextInt(search.group.size())));
+                Peer victim = search.group.removeLast();
+                search.world.restart(search.world.node(victim));
+                search.goOn();
+                search.group.add(victim);
+            }
+            search.finish();
+            loadedShards.addAll(search.world.coverage.rolledBack.values());
+            return search.world.coverage.rolledBack.size() > 1;
+        });
+        assertThat(loadedShards).anyMatch(shards -> shards > 0 && shards < ShardMap.SHARDS / 3);
+    }
+
+    /** Its checkpoints share the logs of the attempts before, which the deletion of garbage must spare. */
+    @Test
+    void aCheckpointThatWasSavedAfterRollbacksCanBeLoadedWhole() {
+        assertMostResume(seed -> {
+            Search search = new Search(Kind.HINTED, seed, Duration.ofMillis(200));
+            search.runToPart(0.2);
+            for (int fault = 0; fault < 3; fault++) {
+                int commits = search.world.catalog.commits();
+                if (!search.runUntil(() -> search.world.catalog.commits() > commits + (search.attempts > 2 ? CheckpointLog.KEPT : 0))) {
+                    search.finish();
+                    return false;
+                }
+                if (fault < 2) {
+                    search.group.removeLast();
+                    search.goOn();
+                }
+            }
+            search.attempt = search.world.startCalmly(search.group, List.of());
+            search.finish();
+
+            assertThat(search.world.coverage.reached).doesNotContain(Coverage.Feature.LOST_A_FILE);
+            return search.world.coverage.rolledBack.size() == 2;
+        });
+    }
+
+    /** A survivor cannot tell which of its states are newer than the checkpoint, so all tables are given up. */
+    @Test
+    void aRollbackWithoutItsLogsEndsWithTheRightCount() {
+        assertMostResume(seed -> {
+            Search search = new Search(Kind.HINTED, seed, Duration.ofMillis(500));
+            search.runToPart(0.4);
+            int commits = search.world.catalog.commits();
+            if (search.runUntil(() -> search.world.catalog.commits() > commits) && search.runFor(500)) {
+                search.group.removeLast();
+                SimulatedDisk disk = search.world.node(search.group.get(1)).disk;
+                disk.names().stream().filter(name -> name.contains("-log-")).toList().forEach(disk::delete);
+                search.goOn();
+            }
+            return search.finish();
+        });
     }
 
     /** Each finding has a single marking, which is looked at once. By the fault it may have moved, or be in a checkpoint. */

@@ -134,6 +134,29 @@ final class QuotientTable implements AutoCloseable {
         return added(fits(written));
     }
 
+    /** Removes the key of a search that is still at its home, and returns whether it was there. Any tail starts at {@code words[tail]}. */
+    boolean remove(long at, long head, long[] words, int tail) {
+        for (long found; (found = headAt(at)) >= head; at += slotBytes, head += oneStep) {
+            if (found == head && (tailBytes == 0 || hasTail(at + headBytes, words, tail))) {
+                closeGap(at);
+                size--;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Moves the keys after a slot one step nearer to their homes, up to the first that is at its own. */
+    private void closeGap(long gap) {
+        for (long next; (next = headAt(gap + slotBytes)) >= 2 * oneStep; gap += slotBytes) {
+            if (tailBytes != 0) {
+                RawMemory.move(gap + slotBytes + headBytes, gap + headBytes, tailBytes);
+            }
+            setHead(gap, next - oneStep);
+        }
+        setHead(gap, 0);
+    }
+
     private boolean fits(long head) {
         return head >>> remainderBits < SPARE_SLOTS;
     }

@@ -83,6 +83,11 @@ final class Searches {
         return tableOf(keys[search]).add(addresses[search], heads[search], words, tail);
     }
 
+    /** Removes the key of a search that has only been started, and returns whether it was there. Any tail starts at {@code words[tail]}. */
+    boolean remove(int search, long[] words, int tail) {
+        return tableOf(keys[search]).remove(addresses[search], heads[search], words, tail);
+    }
+
     /** Moves the listed searches past a slot with a smaller key, and keeps only those in the list. */
     private int stepOn(int open) {
         int stillOpen = 0;

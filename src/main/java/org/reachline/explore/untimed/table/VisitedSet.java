@@ -80,6 +80,23 @@ public final class VisitedSet implements AutoCloseable {
         return kept;
     }
 
+    /** Removes the first {@code count} states, moves those that it held to the front, and returns how many they are. It is not sifting. */
+    public int remove(long[] states, int count) {
+        int removed = 0;
+        for (int first = 0; first < count; first += Searches.CAPACITY) {
+            int block = Math.min(Searches.CAPACITY, count - first);
+            startSearches(states, first, block);
+            for (int index = 0; index < block; index++) {
+                int offset = (first + index) * words;
+                if (searches.remove(index, states, offset + 1)) {
+                    System.arraycopy(states, offset, states, removed++ * words, words);
+                }
+            }
+        }
+        size -= removed;
+        return removed;
+    }
+
     /** Begins to pass over all states, in calls of {@link #sift}. */
     public void startSifting() {
         siftedTable = 0;

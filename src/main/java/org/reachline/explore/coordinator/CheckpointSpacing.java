@@ -34,6 +34,9 @@ final class CheckpointSpacing {
     /** A repair costs a group about this part of the time since its checkpoint. See {@code journal/mending-a-search.md}. */
     private static final double PART_REDONE = 0.4;
 
+    /** A rollback costs it all of that time, and the removal of the states besides. */
+    private static final double PART_REDONE_BY_ROLLBACK = 1.3;
+
     /** The next fault is expected after as long as the search has run since the last, but no sooner than this. */
     private static final long LEAST_NANOS_TO_FAULT = TimeUnit.SECONDS.toNanos(20);
 
@@ -44,6 +47,7 @@ final class CheckpointSpacing {
     private long widestFrontier;
     private boolean ebbing;
     private boolean repaired;
+    private double partRedone = PART_REDONE;
 
     private long savedNanos;
     private long costNanos;
@@ -76,6 +80,12 @@ final class CheckpointSpacing {
         earlierCostNanos = loadNanos;
         restoredNanos = nowNanos;
         savedNanos = nowNanos - Math.max(unsavedNanos, (long) ((loadNanos + refireNanos) / PART_REDONE));
+    }
+
+    /** The search has outlasted a fault by a rollback. Its checkpoints still add only what is new. */
+    void recordRolledBack(long nowNanos) {
+        recordRepaired(0, 0, 0, nowNanos);
+        partRedone = PART_REDONE_BY_ROLLBACK;
     }
 
     /** Whether a move should begin with a checkpoint. A repair from an earlier one would have to fire steps again. */
@@ -122,7 +132,7 @@ final class CheckpointSpacing {
         return (long) Math.sqrt(2.0
                 * Math.min(costNanos, 2 * earlierCostNanos)
                 * Math.max(LEAST_NANOS_TO_FAULT, nowNanos - restoredNanos)
-                / PART_REDONE);
+                / partRedone);
     }
 
     private boolean isDueAfterFault(long intervalNanos, long nowNanos) {

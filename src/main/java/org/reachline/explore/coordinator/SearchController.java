@@ -113,7 +113,10 @@ final class SearchController {
         long sinceNanos = session.nanoTime();
         if (plan.rollsBack()) {
             new SearchRollback(session, parts, poller, plan, balancer.current())
-                    .start(() -> resume(session.nanoTime() - sinceNanos), parts.finish()::spoilt);
+                    .start(() -> {
+saves.spacing.recordRolledBack(session.nanoTime());
+resume(session.nanoTime() - sinceNanos);
+}, parts.finish()::spoilt);
             return;
         }
         SearchRepair repair = new SearchRepair(session, parts, poller, plan, balancer.current());
@@ -150,6 +153,7 @@ final class SearchController {
     private void restore(Manifest from, ReaderPatience patience) {
         FileDealer.load(from.files(), balancer.current().owners(), patience, parts.waves(), poller, status -> {
             checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
+            saves.spacing.recordRestored(session.nanoTime());
             resume(0);
         });
     }
@@ -159,7 +163,6 @@ final class SearchController {
         CheckpointId restored = parts.checkpoints().basis().orElseThrow().pointer().id();
         parts.ledger().noteContained(restored);
         balancer.adopt(balancer.current(), pauseNanos, parts.ledger().busyNanos());
-        saves.spacing.recordRestored(session.nanoTime());
         parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _ -> search());
     }
 

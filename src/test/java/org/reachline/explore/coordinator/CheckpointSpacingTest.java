@@ -75,6 +75,19 @@ class CheckpointSpacingTest {
         assertThat(spacing.isDue(false, true, 15 * SECOND)).isTrue();
     }
 
+    @Test
+    void afterARollbackTheyStayCloseHoweverLongItTook() {
+        CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> true, 0);
+        spacing.recordRolledBack(10 * SECOND);
+        assertThat(spacing.isDue(false, true, 12 * SECOND)).isTrue();
+
+        spacing.recordSaved(SECOND / 2, 12 * SECOND);
+        spacing.recordSaved(SECOND / 2, 20 * SECOND);
+
+        assertThat(spacing.isDue(false, true, 23 * SECOND)).isFalse();
+        assertThat(spacing.isDue(false, true, 24 * SECOND)).isTrue();
+    }
+
     private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
         CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> afterFault, 0);
         List<Long> saved = new ArrayList<>();

@@ -145,6 +145,11 @@ class RepairTest {
                     && attempt.progress().states() >= part * states);
         }
 
+        boolean runToNextCommit() {
+            int commits = world.catalog.commits();
+            return runUntil(() -> world.catalog.commits() > commits);
+        }
+
         boolean runFor(int mostMillis) {
             long endNanos = world.timeline.nowNanos() + world.random.nextLong(mostMillis * 1_000_000L);
             return runUntil(() -> world.timeline.nowNanos() >= endNanos);
@@ -160,6 +165,14 @@ class RepairTest {
             if (group.size() < 3 || world.random.nextBoolean()) {
                 group.add(others.get(world.random.nextInt(others.size())));
             }
+        }
+
+        /** The node keeps its disk, and is the next fault's newcomer. */
+        void restartAndGoOnWithout(Peer victim) {
+            group.remove(victim);
+            world.restart(world.node(victim));
+            goOn();
+            group.addFirst(victim);
         }
 
         void goOn() {
@@ -181,6 +194,11 @@ class RepairTest {
     private static final Task COUNTERS = Task.of(Models.parse("""
             module Counter { place left = 7, done  transition count : left -> done  transition undo : done -> left }
             configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter }
+            """));
+
+    private static final Task MORE_COUNTERS = Task.of(Models.parse("""
+            module Counter { place left = 7, done  transition count : left -> done  transition undo : done -> left }
+            configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter  instance d : Counter }
             """));
 
     @ParameterizedTest
@@ -338,18 +356,13 @@ class RepairTest {
         assertMostResume(seed -> {
             Search search = new Search(kind, seed, Duration.ofMillis(500));
             search.runToPart(0.3);
-            int commits = search.world.catalog.commits();
-            search.runUntil(() -> search.world.catalog.commits() > commits);
+            search.runToNextCommit();
             if (seed % 2 == 1) {
                 search.group.add(search.world.peers.getLast());
                 search.attempt.resize(search.group.stream().map(peer -> new Assignment.Member(peer, 1)).toList());
             }
             for (int fault = 0; fault < 5 && search.runFor(fault % 2 == 0 ? 4_000 : 500); fault++) {
-                search.group.add(search.group.remove(search.world.random.nextInt(search.group.size())));
-                Peer victim = search.group.removeLast();
-                search.world.restart(search.world.node(victim));
-                search.goOn();
-                search.group.add(victim);
+                search.restartAndGoOnWithout(search.group.get(search.world.random.nextInt(search.group.size())));
             }
             search.finish();
             loadedShards.addAll(search.world.coverage.rolledBack.values());
@@ -362,24 +375,20 @@ class RepairTest {
     @Test
     void aCheckpointThatWasSavedAfterRollbacksCanBeLoadedWhole() {
         assertMostResume(seed -> {
-            Search search = new Search(Kind.HINTED, seed, Duration.ofMillis(200));
-            search.runToPart(0.2);
-            for (int fault = 0; fault < 3; fault++) {
-                int commits = search.world.catalog.commits();
-                if (!search.runUntil(() -> search.world.catalog.commits() > commits + (search.attempts > 2 ? CheckpointLog.KEPT : 0))) {
-                    search.finish();
-                    return false;
-                }
-                if (fault < 2) {
-                    search.group.removeLast();
-                    search.goOn();
-                }
+            Search search = new Search(Kind.HINTED, seed, Duration.ofMillis(200), MORE_COUNTERS);
+            search.runToPart(0.1);
+            for (int fault = 0; search.runToNextCommit() && fault <= CheckpointLog.KEPT; fault++) {
+                search.restartAndGoOnWithout(search.group.getLast());
+            }
+            if (search.attempt.outcome().isDone()) {
+                search.finish();
+                return false;
             }
             search.attempt = search.world.startCalmly(search.group, List.of());
             search.finish();
 
             assertThat(search.world.coverage.reached).doesNotContain(Coverage.Feature.LOST_A_FILE);
-            return search.world.coverage.rolledBack.size() == 2;
+            return search.world.coverage.rolledBack.size() > CheckpointLog.KEPT;
         });
     }
 
@@ -389,8 +398,7 @@ class RepairTest {
         assertMostResume(seed -> {
             Search search = new Search(Kind.HINTED, seed, Duration.ofMillis(500));
             search.runToPart(0.4);
-            int commits = search.world.catalog.commits();
-            if (search.runUntil(() -> search.world.catalog.commits() > commits) && search.runFor(500)) {
+            if (search.runToNextCommit() && search.runFor(500)) {
                 search.group.removeLast();
                 SimulatedDisk disk = search.world.node(search.group.get(1)).disk;
                 disk.names().stream().filter(name -> name.contains("-log-")).toList().forEach(disk::delete);

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -86,6 +87,36 @@ class VisitedSetTest {
                     .isTrue();
             assertThat(visited.size()).isEqualTo(all.size() - removed.size());
             assertThat(all).allMatch(state -> add.test(state) == leaves.test(state));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"17,0", "24,4", "33,7", "57,7", "64,0", "60,5", "121,7", "300,9"})
+    void removingSomeStatesLeavesJustTheOthers(int stateBits, int hintBits) {
+        StateWidths shape = new StateWidths(stateBits, hintBits);
+        SplittableRandom random = new SplittableRandom(stateBits);
+        List<BitSet> all = Stream.generate(() -> {
+                    BitSet state = new BitSet();
+                    random.ints(stateBits, hintBits, hintBits + stateBits).forEach(state::flip);
+                    return state;
+                })
+                .limit(30_000)
+                .distinct()
+                .toList();
+        Function<List<BitSet>, long[]> packed = states -> states.stream()
+                .flatMapToLong(state -> LongStream.of(Arrays.copyOf(state.toLongArray(), shape.words())))
+                .toArray();
+        int third = all.size() / 3;
+        try (VisitedSet visited = new VisitedSet(shape, new MemoryPool(1 << 28), stateBits)) {
+            visited.keepNew(packed.apply(all.subList(0, 2 * third)), 2 * third);
+            long[] named = packed.apply(all.subList(third, all.size()).reversed());
+
+            assertThat(visited.remove(named, all.size() - third)).isEqualTo(third);
+
+            assertThat(named).startsWith(packed.apply(all.subList(third, 2 * third).reversed()));
+            assertThat(visited.size()).isEqualTo(third);
+            assertThat(visited.keepNew(packed.apply(all.subList(0, third)), third)).isZero();
+            assertThat(visited.keepNew(packed.apply(all), all.size())).isEqualTo(all.size() - third);
         }
     }
 

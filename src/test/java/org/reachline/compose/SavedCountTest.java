@@ -45,7 +45,7 @@ class SavedCountTest {
         private final Optional<SavedCount> earlier;
         private final int every;
         private int chances;
-        private boolean counted;
+        boolean counted;
 
         Saving(Optional<SavedCount> earlier, int every) {
             this.earlier = earlier;
@@ -195,6 +195,56 @@ class SavedCountTest {
 
         assertThat(savesBelowTheTop).isGreaterThan(SEEDS / 4);
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    @KnownIssue(because = "a configuration's edges are saved only once all are counted", failsWith = "an answer within ten lives")
+    void aCompositionEndsThoughTheEdgesOfOneModeOutlastEachLife() {
+        Task task = Task.of(Models.parse(LineText.alone(Family.TRANSFER.design("Line", 1e6, 2))));
+        ShortLife calm = new ShortLife(Optional.empty(), Long.MAX_VALUE);
+        composer.compose(task, calm);
+        assertThat(calm.longestUnsavedPolls).isGreaterThan(3);
+
+        Optional<SavedCount> saved = calm.counts.stream().filter(SavedCount::complete).findFirst();
+        boolean answered = false;
+        for (int lives = 0; lives < 10 && !answered; lives++) {
+            ShortLife life = new ShortLife(saved, calm.longestUnsavedPolls / 2);
+            try {
+                composer.compose(task, life);
+                answered = true;
+            } catch (CancellationException _) {
+                saved = life.counts.isEmpty() ? saved : Optional.of(life.counts.getLast());
+            }
+        }
+
+        assertThat(answered).as("an answer within ten lives").isTrue();
+    }
+
+    /** Once it has all states, it saves at every chance, and is killed after so many polls. */
+    private static final class ShortLife extends Saving {
+        long longestUnsavedPolls;
+        private final long mostPolls;
+        private long polls;
+        private long savedAtPolls;
+
+        ShortLife(Optional<SavedCount> earlier, long mostPolls) {
+            super(earlier, Integer.MAX_VALUE);
+            this.mostPolls = mostPolls;
+        }
+
+        @Override
+        public void poll(long statesKnown) {
+            if (counted && ++polls > mostPolls) {
+                throw new CancellationException();
+            }
+        }
+
+        @Override
+        public void saveCount(Supplier<Optional<SavedCount>> copy) {
+            super.saveCount(copy);
+            longestUnsavedPolls = Math.max(longestUnsavedPolls, polls - savedAtPolls);
+            savedAtPolls = polls;
+        }
     }
 
     private static int doneParts(SavedCount count, int configuration) {

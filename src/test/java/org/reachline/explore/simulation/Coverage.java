@@ -98,6 +98,9 @@ final class Coverage {
     /** The attempts whose owners were told to fire steps again. */
     final Set<Long> refired = new HashSet<>();
 
+    /** Those of them that have come to the repair's last step, and added the entries again. */
+    final Set<Long> reseeded = new HashSet<>();
+
     /** By attempt: how many shards its rollback was to load. */
     final Map<Long, Integer> rolledBack = new TreeMap<>();
 
@@ -176,6 +179,8 @@ final class Coverage {
         } else if (order instanceof WaveOrder.RollBack rollBack) {
             rolledBack.put(attempt, BitSet.valueOf(rollBack.lost()).cardinality());
             reached.add(Feature.ROLLED_BACK);
+        } else if (order instanceof WaveOrder.Begin && refired.contains(attempt)) {
+            reseeded.add(attempt);
         } else if (order instanceof WaveOrder.Refire) {
             refired.add(attempt);
         }

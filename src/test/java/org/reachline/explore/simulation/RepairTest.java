@@ -37,6 +37,7 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.encoding.PackedGraphs;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomClaims;
@@ -611,6 +612,22 @@ class RepairTest {
             }
             return search.finish();
         });
+    }
+
+    /** So a search stands still while faults come sooner than a repair ends. */
+    @ParameterizedTest
+    @EnumSource(names = {"SETS", "PACKED"})
+    @KnownIssue(because = "shards count as held only once the search has gone on", failsWith = "the shards that are made again")
+    void aFaultLateInARepairDoesNotUndoIt(Kind kind) {
+        Search search = new Search(kind, 13);
+        search.runToPart(0.5);
+        search.group.removeLast();
+        search.goOn();
+        search.runUntil(() -> search.world.coverage.reseeded.contains(2L));
+        search.goOn();
+        search.finish();
+
+        assertThat(search.world.coverage.lostShards.get(3L)).as("the shards that are made again").isLessThan(search.world.coverage.lostShards.get(2L));
     }
 
     @Test

@@ -336,3 +336,43 @@ It also built 22 likely mistakes into today's rules, one at a time, and ran the 
 | A paused node is awaited for 9.1 s | It is then still given up within 9 s of its pause. A wait of 10 s is noticed. |
 
 The simulation had never run the pilot search, since its space did not pass the call on. It does now.
+
+## Blame, and a node that wakes
+
+A fourth model took up what had stopped the loop on diagrams. Both causes have a test in `SearchUnderChurnTest` that fails without the mend.
+
+**Blame.** The suggestion above, to clear a search by the processor time that its tables hold, would have been wrong. That time also grows while lost work is done again, so a search that ends a node at one state would have been cleared after each try.
+The 2% only stood for the noise of the reports. So the margin is now a second of each core's work *beyond* the furthest count at any fault (`FurthestFault`). A search that ends its nodes at about one count is still confined.
+
+**The wait of 15 s, and the groups of four.** Nobody told a paused node that its attempt was over. After it woke, its worker kept its tables until the coordinator had been silent for 60 s.
+The scheduler saw that memory as used, so at the next fault it left the node out. If the search needed five nodes' memory, it waited for the killed one. The leader now keeps the order to drop those tables until the node is back.
+I found this by reading, and the simulation shows it; the logs of those runs were gone. Groups of four have two further causes, which are meant: the deciders hold a node for 10 s after each change of driver, and a node that was lost twice in a row is left out for a minute.
+
+**A pause still takes 8 s to notice.** Giving up after 3 s would save 5 s of each pause, and would turn every long collection of a full heap into a repair of 7 to 13 s. From outside the two look the same, so it was not changed.
+
+## Rolling an untimed search back in place
+
+Kanban 10 (1.0e9 states) takes 72 s on six local nodes. Under a fault every 30 s it stood at 38% of its states from 100 s until I stopped it at 300 s.
+No repair ended between two faults. Going back to the checkpoint was no way out: 2.2e8 states took 17 s to load, against 22 s to find, since every state is sent to a new owner, logged again and copied again.
+
+| Option | Verdict |
+|---|---|
+| Choose between that repair and that load by their cost | Both outlast a fault's 30 s before the search is half done. |
+| Let remade states use hints, and expand again without hints only the kept states that came from the lost owner | Sound, but it needs a log of arrivals, which every move ends. Even the calm run had a move, since the deciders take a node after 20 s. |
+| Keep the states since the checkpoint in memory, so as to remove them | 7 bytes a state in every calm search, for up to half of its states. |
+| **Read them from the owner's log on disk, and remove them** | Taken. A calm search pays nothing. |
+
+Each owner marks its log at each checkpoint, and notes which shards it has owned ever since. After a fault it removes every state that it has logged after the mark, and drops its queue and its counts.
+The shards that no survivor has owned all the time are loaded, and so are all queues and counts of the checkpoint. The survivors keep their logs, so the next checkpoint again adds only what is new.
+
+**Why it is sound.** Every state that enters a table is logged, whether by the search, a move or a load. So what is left is part of the checkpoint, and has all of it in the shards that never moved.
+After the load the tables hold just the checkpoint, which the count confirms. The hints need no argument, since the search stands where it once stood. A fault in mid-rollback leaves the mark, and removing twice does no harm.
+A repair of the older kind changes the tables without logging, so it drops the marks.
+
+**It changes a promise.** The survivors give up their work since the checkpoint, which is a few seconds, so "only the lost states are made again" no longer holds for such a search. It is chosen where its forecast cost is lower, which in a large group it mostly is not.
+If a file then turns out to be unreadable, the tables are of no more use, and the search loads a checkpoint whole. The older repair would have kept the survivors' states in that case.
+
+## The loop and Kanban on machines
+
+The question for six separate machines: do the loop on diagrams and Kanban 10 now end under a fault every 30 s, and in how many times their calm time?
+Local nodes shared 30 cores under a load of over 100, and one page cache, which holds every log that a rollback reads. A machine of 4 GB cannot hold its tables and its logs.

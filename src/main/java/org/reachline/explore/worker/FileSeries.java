@@ -85,7 +85,7 @@ final class FileSeries {
                 .mapToObj(number -> new StoredFile(prefix + number, number < secured.size() ? secured.get(number) : List.of(session.environment().self())));
     }
 
-    /** Deletes all files but the first so many. None is being written or secured, and none is added afterwards. */
+    /** Deletes all files but the first so many. None is being written or secured. If it deletes any, none may be added, since a name is written once. */
     void truncate(int count) {
         deleteFrom(count);
         begun = count;

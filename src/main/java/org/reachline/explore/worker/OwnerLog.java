@@ -95,13 +95,13 @@ final class OwnerLog {
         }
     }
 
-    /** Returns the checkpoints to which the tables can be rolled back. */
+    /** Returns the checkpoints to which the tables can be rolled back. Tables that log nothing have none. */
     List<KeptShards.Fallback> fallbacks() {
         List<KeptShards.Fallback> fallbacks = new ArrayList<>();
         marks.forEach((checkpoint, mark) -> {
             List<String> prefixes = new ArrayList<>();
             splitAt(mark, (files, before) -> prefixes.addAll(before > 0 ? List.of(files.prefix()) : List.of()));
-            if (!mark.shards().isEmpty() && !written().isCompletedExceptionally()) {
+            if (mark.files() > 0 && !mark.shards().isEmpty() && !written().isCompletedExceptionally()) {
                 fallbacks.add(new KeptShards.Fallback(checkpoint, mark.shards().toLongArray(), prefixes));
             }
         });

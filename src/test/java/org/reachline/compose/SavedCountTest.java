@@ -198,14 +198,17 @@ class SavedCountTest {
     }
 
     @Test
-    @KnownIssue(because = "a configuration's edges are saved only once all are counted", failsWith = "an answer within ten lives")
+    @KnownIssue(
+            because = "a configuration's edges are saved only once all are counted",
+            failsWith = "an answer within ten lives")
     void aCompositionEndsThoughTheEdgesOfOneModeOutlastEachLife() {
         Task task = Task.of(Models.parse(LineText.alone(Family.TRANSFER.design("Line", 1e6, 2))));
         ShortLife calm = new ShortLife(Optional.empty(), Long.MAX_VALUE);
         composer.compose(task, calm);
         assertThat(calm.longestUnsavedPolls).isGreaterThan(3);
 
-        Optional<SavedCount> saved = calm.counts.stream().filter(SavedCount::complete).findFirst();
+        Optional<SavedCount> saved =
+                calm.counts.stream().filter(SavedCount::complete).findFirst();
         boolean answered = false;
         for (int lives = 0; lives < 10 && !answered; lives++) {
             ShortLife life = new ShortLife(saved, calm.longestUnsavedPolls / 2);

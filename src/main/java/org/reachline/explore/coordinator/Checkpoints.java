@@ -226,11 +226,14 @@ final class Checkpoints {
                 next,
                 Stream.concat(kept.stream().map(Pointer::id), Stream.ofNullable(inDoubt))
                         .toList(),
-                Stream.concat(earlierLogs.stream(), kept.stream().flatMap(one -> one.earlierLogs().stream())).distinct().toList());
+                Stream.concat(earlierLogs.stream(), kept.stream().flatMap(one -> one.earlierLogs().stream()))
+                        .distinct()
+                        .toList());
         Set<Peer> others = new LinkedHashSet<>(session.plan().spares());
         others.add(session.environment().self());
-        List<String> liveLogs = Stream.concat(earlierLogs.stream(), workers.get().stream()
-                .map(seat -> CheckpointId.logPrefix(session.attempt(), seat.number())))
+        List<String> liveLogs = Stream.concat(
+                        earlierLogs.stream(),
+                        workers.get().stream().map(seat -> CheckpointId.logPrefix(session.attempt(), seat.number())))
                 .toList();
         for (StoredFile file : superseded) {
             others.addAll(file.holders());

@@ -87,7 +87,9 @@ record Manifest(
     /** Takes the files that the owners have saved. */
     Manifest withParts(List<Note.Saved> parts, List<Sample> storedWeights) {
         return with(
-                parts.stream().flatMap(part -> Stream.concat(part.log().stream(), part.snapshot().stream())).toList(),
+                parts.stream()
+                        .flatMap(part -> Stream.concat(part.log().stream(), part.snapshot().stream()))
+                        .toList(),
                 storedWeights,
                 index.withLogs(parts));
     }

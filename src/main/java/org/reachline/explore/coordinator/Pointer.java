@@ -19,7 +19,13 @@ import org.reachline.platform.store.Cbor;
  * @param earlierLogs the prefixes of those of its logs that earlier attempts wrote
  */
 record Pointer(
-        String release, CheckpointId id, StoredFile manifest, long busyNanos, long states, List<Stranded> stranded, List<String> earlierLogs) {
+        String release,
+        CheckpointId id,
+        StoredFile manifest,
+        long busyNanos,
+        long states,
+        List<Stranded> stranded,
+        List<String> earlierLogs) {
     /** Raise it when a checkpoint's files, the packing of states or their shards change. {@code SavedCheckpointsTest} resumes samples of it. */
     private static final int VERSION = 2;
 

@@ -23,7 +23,8 @@ import org.reachline.explore.shard.StateSpace;
  * @param rollsBack whether the survivors return to that checkpoint too
  * @param patience for that checkpoint's files
  */
-record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpoint, boolean rollsBack, ReaderPatience patience) {
+record RepairPlan(
+        SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpoint, boolean rollsBack, ReaderPatience patience) {
     /** The part of an owner that has worked for longer takes many seconds to load and to catch up. */
     private static final long LEAST_NANOS_IF_HEAVY = TimeUnit.SECONDS.toNanos(40);
 
@@ -42,12 +43,15 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
      * Returns the best use of the survivors, or nothing if the search should rather go back to its newest checkpoint. Its holders are
      * not waited for, since the survivors can do without them.
      */
-    static Optional<RepairPlan> choose(StateSpace space, Muster muster, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
-        Optional<RepairPlan> repair = muster.survivors().flatMap(survivors -> repair(space, survivors, newest, patience));
+    static Optional<RepairPlan> choose(
+            StateSpace space, Muster muster, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
+        Optional<RepairPlan> repair =
+                muster.survivors().flatMap(survivors -> repair(space, survivors, newest, patience));
         return newest.filter(_ -> !space.restoresSingleShards())
                 .flatMap(saved -> muster.survivorsAt(saved.pointer().id()))
                 .map(survivors -> new RepairPlan(survivors, newest, true, patience))
-                .filter(rollback -> areAtHand(rollback.files(), patience) && repair.map(rollback::isQuickerThan).orElse(true))
+                .filter(rollback -> areAtHand(rollback.files(), patience)
+                        && repair.map(rollback::isQuickerThan).orElse(true))
                 .or(() -> repair);
     }
 
@@ -56,7 +60,8 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
         double lostPart = repair.survivors.lostPart();
         double saved = (double) checkpoint.orElseThrow().manifest().states();
         double found = Math.max(saved, (double) repair.survivors.asCheckpoint().states() / (1 - lostPart));
-        return (1 + COST_OF_READING) * (found - saved) + COST_OF_READING * survivors.lostPart() * saved < COST_OF_REMAKING * lostPart * found;
+        return (1 + COST_OF_READING) * (found - saved) + COST_OF_READING * survivors.lostPart() * saved
+                < COST_OF_REMAKING * lostPart * found;
     }
 
     private static Optional<RepairPlan> repair(
@@ -93,8 +98,11 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
         BitSet lost = survivors.lost();
         return checkpoint.map(Checkpoints.Saved::manifest).stream()
                 .flatMap(saved -> saved.ranges().stream()
-                        .filter(range ->
-                                (rollsBack && CheckpointId.attemptOfLog(range.prefix()).isEmpty()) || !numbersShardsAlike(saved) || saved.index().mayHold(range, lost)))
+                        .filter(range -> (rollsBack
+                                        && CheckpointId.attemptOfLog(range.prefix())
+                                                .isEmpty())
+                                || !numbersShardsAlike(saved)
+                                || saved.index().mayHold(range, lost)))
                 .flatMap(FileRange::files)
                 .toList();
     }

@@ -113,10 +113,12 @@ final class SearchController {
         long sinceNanos = session.nanoTime();
         if (plan.rollsBack()) {
             new SearchRollback(session, parts, poller, plan, balancer.current())
-                    .start(() -> {
-saves.spacing.recordRolledBack(session.nanoTime());
-resume(session.nanoTime() - sinceNanos);
-}, parts.finish()::spoilt);
+                    .start(
+                            () -> {
+                                saves.spacing.recordRolledBack(session.nanoTime());
+                                resume(session.nanoTime() - sinceNanos);
+                            },
+                            parts.finish()::spoilt);
             return;
         }
         SearchRepair repair = new SearchRepair(session, parts, poller, plan, balancer.current());
@@ -160,7 +162,8 @@ resume(session.nanoTime() - sinceNanos);
 
     /** The tables hold just the checkpoint that the search stands on. A move would cost about as much as this pause. */
     private void resume(long pauseNanos) {
-        CheckpointId restored = parts.checkpoints().basis().orElseThrow().pointer().id();
+        CheckpointId restored =
+                parts.checkpoints().basis().orElseThrow().pointer().id();
         parts.ledger().noteContained(restored);
         balancer.adopt(balancer.current(), pauseNanos, parts.ledger().busyNanos());
         parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _ -> search());

@@ -25,7 +25,12 @@ final class SearchRollback {
     private final WaveOrder.Assign assignment;
     private final long startNanos;
 
-    SearchRollback(SearchSession session, SearchController.Parts parts, Poller poller, RepairPlan plan, WaveOrder.Assign assignment) {
+    SearchRollback(
+            SearchSession session,
+            SearchController.Parts parts,
+            Poller poller,
+            RepairPlan plan,
+            WaveOrder.Assign assignment) {
         this.session = session;
         this.parts = parts;
         this.poller = poller;
@@ -37,14 +42,21 @@ final class SearchRollback {
 
     /** Runs {@code then} at a cut at which the tables hold just the checkpoint, or {@code otherwise} if a file could not be read. */
     void start(Runnable then, Runnable otherwise) {
-        WaveOrder order = new WaveOrder.RollBack(parts.withPast(assignment), plan.survivors().lost().toLongArray(), checkpoint.pointer().id());
-        parts.waves().send(assignment.owners(), order, _ -> poller.settle(_ -> {
-            if (parts.ledger().anyUnread()) {
-                otherwise.run();
-            } else {
-                load(then, otherwise);
-            }
-        }));
+        WaveOrder order = new WaveOrder.RollBack(
+                parts.withPast(assignment),
+                plan.survivors().lost().toLongArray(),
+                checkpoint.pointer().id());
+        parts.waves()
+                .send(
+                        assignment.owners(),
+                        order,
+                        _ -> poller.settle(_ -> {
+                            if (parts.ledger().anyUnread()) {
+                                otherwise.run();
+                            } else {
+                                load(then, otherwise);
+                            }
+                        }));
     }
 
     private void load(Runnable then, Runnable otherwise) {

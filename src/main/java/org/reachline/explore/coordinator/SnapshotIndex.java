@@ -33,7 +33,9 @@ record SnapshotIndex(Map<String, long[]> shardsByPrefix) {
     SnapshotIndex withLogs(List<Note.Saved> parts) {
         Map<String, long[]> shards = new TreeMap<>(shardsByPrefix);
         for (Note.Saved part : parts) {
-            long[] owned = part.snapshot().isEmpty() ? null : shards.get(part.snapshot().getFirst().prefix());
+            long[] owned = part.snapshot().isEmpty()
+                    ? null
+                    : shards.get(part.snapshot().getFirst().prefix());
             if (owned != null) {
                 part.log().forEach(files -> shards.put(files.prefix(), owned));
             }

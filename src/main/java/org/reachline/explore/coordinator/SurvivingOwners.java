@@ -63,15 +63,20 @@ final class SurvivingOwners {
      * Returns those that can roll their tables back to a checkpoint, with the shards that they would then hold. Each vouches for its own, so they need not be
      * of one start. Where two do not fit together, the later start's is taken.
      */
-    static Optional<SurvivingOwners> rolledBack(List<SearchParty> mustered, List<KeptShards> reports, CheckpointId checkpoint) {
+    static Optional<SurvivingOwners> rolledBack(
+            List<SearchParty> mustered, List<KeptShards> reports, CheckpointId checkpoint) {
         List<KeptShards> usable = new ArrayList<>();
         BitSet held = new BitSet();
         reports.stream()
-                .sorted(Comparator.comparing((KeptShards one) -> one.past().start(), SearchPast.Start.OLDEST_FIRST.reversed()).thenComparingInt(KeptShards::worker))
+                .sorted(Comparator.comparing(
+                                (KeptShards one) -> one.past().start(), SearchPast.Start.OLDEST_FIRST.reversed())
+                        .thenComparingInt(KeptShards::worker))
                 .flatMap(one -> one.rolledBackTo(checkpoint).stream())
                 .forEachOrdered(one -> {
                     BitSet shards = BitSet.valueOf(one.unmoved());
-                    if (usable.isEmpty() || (Arrays.equals(one.function(), usable.getFirst().function()) && !shards.intersects(held))) {
+                    if (usable.isEmpty()
+                            || (Arrays.equals(one.function(), usable.getFirst().function())
+                                    && !shards.intersects(held))) {
                         usable.add(one);
                         held.or(shards);
                     }
@@ -97,7 +102,10 @@ final class SurvivingOwners {
 
     /** Returns the prefixes of the logs that they keep in a rollback. */
     List<String> logs() {
-        return tables.stream().flatMap(one -> one.fallbacks().stream()).flatMap(fallback -> fallback.logs().stream()).toList();
+        return tables.stream()
+                .flatMap(one -> one.fallbacks().stream())
+                .flatMap(fallback -> fallback.logs().stream())
+                .toList();
     }
 
     /** Returns the part of all shards that is lost. */

@@ -32,7 +32,9 @@ public record CheckpointId(long attempt, int number) {
     /** Returns the attempt that wrote the files with a prefix, if they are a log. */
     public static OptionalLong attemptOfLog(String prefix) {
         Matcher name = FILE_NAME.matcher(prefix);
-        return name.matches() && name.group(2) == null ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
+        return name.matches() && name.group(2) == null
+                ? OptionalLong.of(Long.parseLong(name.group(1)))
+                : OptionalLong.empty();
     }
 
     public static String logPrefix(long attempt, int worker) {

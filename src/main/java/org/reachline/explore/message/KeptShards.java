@@ -45,7 +45,21 @@ public record KeptShards(
         return fallbacks.stream()
                 .filter(fallback -> fallback.checkpoint().equals(checkpoint))
                 .findAny()
-                .map(fallback -> new KeptShards(worker, past, encoding, function, epoch, index, false, fallback.shards(), fallback.shards(), batches, states, pendingWork, busyNanos, List.of(fallback)));
+                .map(fallback -> new KeptShards(
+                        worker,
+                        past,
+                        encoding,
+                        function,
+                        epoch,
+                        index,
+                        false,
+                        fallback.shards(),
+                        fallback.shards(),
+                        batches,
+                        states,
+                        pendingWork,
+                        busyNanos,
+                        List.of(fallback)));
     }
 
     /**

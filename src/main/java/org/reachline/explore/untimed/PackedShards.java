@@ -213,7 +213,8 @@ final class PackedShards implements MemoryShards {
         });
         expansion.dropInherited();
         // Successors may arrive before this owner is told to refire, so it begins at once.
-        repair = new PackedRepair(new RepairedTables(), new LostShards(lost, shape, routes.map()), work, graph, expansion, memory);
+        repair = new PackedRepair(
+                new RepairedTables(), new LostShards(lost, shape, routes.map()), work, graph, expansion, memory);
     }
 
     @Override

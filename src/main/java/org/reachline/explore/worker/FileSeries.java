@@ -82,7 +82,11 @@ final class FileSeries {
     /** Returns its files from a number on. */
     Stream<StoredFile> filesFrom(int first) {
         return IntStream.range(first, begun)
-                .mapToObj(number -> new StoredFile(prefix + number, number < secured.size() ? secured.get(number) : List.of(session.environment().self())));
+                .mapToObj(number -> new StoredFile(
+                        prefix + number,
+                        number < secured.size()
+                                ? secured.get(number)
+                                : List.of(session.environment().self())));
     }
 
     /** Deletes all files but the first so many. None is being written or secured. If it deletes any, none may be added, since a name is written once. */

@@ -75,7 +75,12 @@ final class OwnerLog {
         for (FileSeries files : series.reversed()) {
             int count = files.size();
             Consumer<List<FileRange>> next = rest;
-            rest = before -> files.secure(count, owners, ranges -> next.accept(Stream.concat(before.stream(), ranges.stream()).toList()), onFailure);
+            rest = before -> files.secure(
+                    count,
+                    owners,
+                    ranges -> next.accept(
+                            Stream.concat(before.stream(), ranges.stream()).toList()),
+                    onFailure);
         }
         rest.accept(List.of());
     }
@@ -83,13 +88,15 @@ final class OwnerLog {
     /** The owner has a new map. */
     void assign(ShardMap map, int self) {
         owned = map.shardsOf(self);
-        marks.values().forEach(mark -> mark.shards().and(Arrays.equals(function, map.function()) ? owned : new BitSet()));
+        marks.values()
+                .forEach(mark -> mark.shards().and(Arrays.equals(function, map.function()) ? owned : new BitSet()));
         function = map.function();
     }
 
     /** The tables hold just a checkpoint's states of their shards, and all of those are in the log. */
     void mark(CheckpointId checkpoint) {
-        marks.putLast(checkpoint, new Mark(series.stream().mapToInt(FileSeries::size).sum(), (BitSet) owned.clone()));
+        marks.putLast(
+                checkpoint, new Mark(series.stream().mapToInt(FileSeries::size).sum(), (BitSet) owned.clone()));
         if (marks.size() > CheckpointLog.KEPT) {
             marks.pollFirstEntry();
         }
@@ -117,7 +124,9 @@ final class OwnerLog {
     List<StoredFile> beginRollback(CheckpointId checkpoint) {
         marks.keySet().retainAll(List.of(checkpoint));
         List<StoredFile> later = new ArrayList<>();
-        marks.values().forEach(mark -> splitAt(mark, (files, before) -> files.filesFrom(before).forEach(later::add)));
+        marks.values()
+                .forEach(mark ->
+                        splitAt(mark, (files, before) -> files.filesFrom(before).forEach(later::add)));
         return later;
     }
 

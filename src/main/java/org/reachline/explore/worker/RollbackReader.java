@@ -21,7 +21,13 @@ final class RollbackReader implements StateReader {
     private boolean allRead = true;
     private boolean finished;
 
-    RollbackReader(SearchSession session, Actor worker, OwnerLog log, CheckpointId checkpoint, Consumer<byte[]> forget, Consumer<Note> notes) {
+    RollbackReader(
+            SearchSession session,
+            Actor worker,
+            OwnerLog log,
+            CheckpointId checkpoint,
+            Consumer<byte[]> forget,
+            Consumer<Note> notes) {
         this.log = log;
         Consumer<Note> unread = note -> {
             allRead = false;

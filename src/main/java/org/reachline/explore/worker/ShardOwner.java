@@ -84,7 +84,8 @@ final class ShardOwner implements AutoCloseable {
         MemoryPool memory = session.environment().memory();
         Note room = new Note.Room(seat.node(), Math.max(1, memory.surelyGrantedBytes() - memory.usedBytes()));
         Shards shards = Tables.open(session, seat, join);
-        SurvivingTables tables = shards instanceof MemoryShards inMemory ? new SurvivingTables(inMemory, join.encoding()) : null;
+        SurvivingTables tables =
+                shards instanceof MemoryShards inMemory ? new SurvivingTables(inMemory, join.encoding()) : null;
         ShardOwner owner = new ShardOwner(session, worker, seat, join, shards, tables, network);
         owner.notes.add(room);
         return owner;

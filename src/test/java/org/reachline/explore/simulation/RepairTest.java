@@ -360,7 +360,9 @@ class RepairTest {
             search.runToNextCommit();
             if (seed % 2 == 1) {
                 search.group.add(search.world.peers.getLast());
-                search.attempt.resize(search.group.stream().map(peer -> new Assignment.Member(peer, 1)).toList());
+                search.attempt.resize(search.group.stream()
+                        .map(peer -> new Assignment.Member(peer, 1))
+                        .toList());
             }
             for (int fault = 0; fault < 5 && search.runFor(fault % 2 == 0 ? 4_000 : 500); fault++) {
                 search.restartAndGoOnWithout(search.group.get(search.world.random.nextInt(search.group.size())));
@@ -402,7 +404,10 @@ class RepairTest {
             if (search.runToNextCommit() && search.runFor(500)) {
                 search.group.removeLast();
                 SimulatedDisk disk = search.world.node(search.group.get(1)).disk;
-                disk.names().stream().filter(name -> name.contains("-log-")).toList().forEach(disk::delete);
+                disk.names().stream()
+                        .filter(name -> name.contains("-log-"))
+                        .toList()
+                        .forEach(disk::delete);
                 search.goOn();
             }
             return search.finish();
@@ -617,7 +622,9 @@ class RepairTest {
     /** So a search stands still while faults come sooner than a repair ends. */
     @ParameterizedTest
     @EnumSource(names = {"SETS", "PACKED"})
-    @KnownIssue(because = "shards count as held only once the search has gone on", failsWith = "the shards that are made again")
+    @KnownIssue(
+            because = "shards count as held only once the search has gone on",
+            failsWith = "the shards that are made again")
     void aFaultLateInARepairDoesNotUndoIt(Kind kind) {
         Search search = new Search(kind, 13);
         search.runToPart(0.5);
@@ -627,7 +634,9 @@ class RepairTest {
         search.goOn();
         search.finish();
 
-        assertThat(search.world.coverage.lostShards.get(3L)).as("the shards that are made again").isLessThan(search.world.coverage.lostShards.get(2L));
+        assertThat(search.world.coverage.lostShards.get(3L))
+                .as("the shards that are made again")
+                .isLessThan(search.world.coverage.lostShards.get(2L));
     }
 
     @Test

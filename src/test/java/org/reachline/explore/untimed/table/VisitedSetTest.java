@@ -113,9 +113,11 @@ class VisitedSetTest {
 
             assertThat(visited.remove(named, all.size() - third)).isEqualTo(third);
 
-            assertThat(named).startsWith(packed.apply(all.subList(third, 2 * third).reversed()));
+            assertThat(named)
+                    .startsWith(packed.apply(all.subList(third, 2 * third).reversed()));
             assertThat(visited.size()).isEqualTo(third);
-            assertThat(visited.keepNew(packed.apply(all.subList(0, third)), third)).isZero();
+            assertThat(visited.keepNew(packed.apply(all.subList(0, third)), third))
+                    .isZero();
             assertThat(visited.keepNew(packed.apply(all), all.size())).isEqualTo(all.size() - third);
         }
     }

@@ -24,6 +24,9 @@ public enum ClockSetKind {
     private static final long WIDE_MEDIAN_WINDOW = 50;
     private static final long WIDE_WINDOW = 500;
 
+    /** The median of fewer different windows says little about a line. */
+    private static final int LEAST_TELLING_WIDTHS = 3;
+
     /** Returns the exact kind that is likely to be faster for a task. */
     public static ClockSetKind suiting(Nets nets) {
         return hasLongTimers(nets)
@@ -73,8 +76,14 @@ public enum ClockSetKind {
                 || nets.task().model().switches().stream()
                         .anyMatch(change ->
                                 !change.urgent() && change.kept().stream().anyMatch(Switch.KeptPlace::keepsClock));
-        return widest >= WIDE_WINDOW
-                || medianOf(windows) >= WIDE_MEDIAN_WINDOW
+        // A line of short timers may wait a minute for an operator or a part. That costs diagrams and compositions
+        // little.
+        long longTimers =
+                Arrays.stream(timers).filter(stop -> stop >= LONG_MEDIAN_TIMER).count();
+        boolean manyAreLong = 4 * longTimers >= timers.length;
+        boolean windowsVary = Arrays.stream(windows).distinct().count() >= LEAST_TELLING_WIDTHS;
+        return (widest >= WIDE_WINDOW && manyAreLong)
+                || (medianOf(windows) >= WIDE_MEDIAN_WINDOW && (manyAreLong || windowsVary))
                 || (hasChoice && medianOf(timers) >= LONG_MEDIAN_TIMER);
     }
 

@@ -29,6 +29,26 @@ class ClockSetKindTest {
         assertThat(ClockSetKind.suiting(new Nets(Task.of(line(stroke, lamp))))).isEqualTo(kind);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+     8, 9     | 10, 12 | 2, 600  | false
+     9, 9     | 12, 12 | 2, 600  | false
+     9, 9     | 12, 12 | 2, 80   | false
+     800, 801 | 10, 12 | 2, 600  | true
+     30, 90   | 20, 99 | 2, 180  | true
+     """)
+    void oneLongWaitInALineOfShortTimersDoesNotMakeItsTimersLong(
+            String stroke, String back, String wait, boolean hasLongTimers) {
+        Model line = Models.parse("""
+      module Move(lo, hi) { place moving = 1, out  transition arrive : moving[lo, hi] -> out }
+      configuration Line {
+        instance stroke : Move(%s)  instance back : Move(%s)  instance operator : Move(%s)
+        instance filter1 : Move(2, 2)  instance filter2 : Move(3, 3)
+      }""".formatted(stroke, back, wait));
+
+        assertThat(ClockSetKind.hasLongTimers(new Nets(Task.of(line)))).isEqualTo(hasLongTimers);
+    }
+
     @Test
     void onlyAnExactLoopBesideLongTimersIsBlamed() {
         String blinking = "transition a : lit[100, inf] -> dark  transition b : dark[8, 8] -> lit";

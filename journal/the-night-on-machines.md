@@ -68,7 +68,7 @@ Five narrower forms of the rule did so too. It was left out, and has a test that
 
 One visit of 21 minutes answered them, with the build of 011166c8. With its start and a rehearsal on five machines it took 171 core-hours. The runs shared the cluster, in the order below.
 Each node's load was sampled every 3 s. I read the samples of the three named members and 147 other nodes. The client also asked for the status every 5 s, which added to the leader's load.
-A model made these runs and read their logs. **Each figure is one run, and no change was tried.**
+A model made these runs and read their logs. **Each figure is one run.**
 
 ### The factory night: 84 s, for a target of 180
 
@@ -137,10 +137,18 @@ The figures of 0.5.0 are [single runs on other machines](timing-0.5.0.md). Relea
 | `lines`, 34 | 50; 179 | 44; **2 left at 200** | 233 | 30,100 so far | 76 |
 | `lines`, 35 | 21; 3 left at 200 | 22; **2 left at 200** | 284 | 7,500 so far | 19 |
 
-Every result that ended is complete with nothing undecided, but for two revisions with typing errors.
+Every result that ended is complete with nothing undecided, but for two revisions that are invalid on purpose.
 
 - **Modes.** The last revision's composition got helpers after 38 s, and one of those answered in 15 s.
 - **Lines, 34** is short of processors: nearly all nodes were busy for 110 s, so 60 s is out of reach at this cost of a state. The last two pallet loops were searched on 5 to 8 nodes in about 70 s, and then judged on 8 or 9 while more and more nodes idled.
   One of them lost a node after 52 s of judging, and was loaded again. The other met no fault, and was still judging after 105 s.
 - **Lines, 35** had answered all but two controllers after 96 s. Their searches are narrow, and waited for 89% of their time at the end. Their compositions were further, with 2.2e9 and 2.7e9 states after about 130 processor seconds on one core.
-  One of these searches lost a node, and **had no attempt for 61 s while 370 nodes idled,** until another node was lost. By the code, a task under any suspicion starts nothing on idle cores, and only the loss of a node without suspects clears a run that is not running.
+  One of these searches lost a node, and **had no attempt for 61 s while 370 nodes idled,** until another node was lost. See below.
+
+Nine of these results, from the first and the last night, were computed again by 0.6.0 on one machine. All counts, verdicts and values are equal.
+
+### A search on idle nodes never came back from a loss
+
+That search had only idle nodes, since its composition led. A task started nothing on idle cores once any node had been lost under it, and a search that does not run can never clear itself. The next power cut excused it by chance.
+A group is hit by the faults of all its nodes, so its first four silent losses are not held against it elsewhere. Now they are not here either. `RivalRunsTest` shows that the search goes on, and that a fifth loss in a row ends that.
+The mend has not run on machines. It would hardly have ended that night in time: the search had under half of the states that its composition knew.

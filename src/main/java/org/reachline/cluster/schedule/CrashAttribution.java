@@ -171,6 +171,11 @@ final class CrashAttribution {
         return !losses.isEmpty();
     }
 
+    /** Whether any loss is held against it. */
+    boolean blamed() {
+        return blamedLosses() > 0;
+    }
+
     /** Whether it is kept from the catalog's members. Silent losses that all have one origin speak only against that. */
     boolean confined() {
         return suspected() && (endedANode() || blamedLosses() >= LOSSES_TO_SUSPECT);

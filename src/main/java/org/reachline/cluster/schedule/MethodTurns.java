@@ -61,7 +61,7 @@ final class MethodTurns {
             return;
         }
         boolean hasCore = task.runs().stream().anyMatch(Run::holdsCores);
-        boolean mayHaveIdleCores = task.confirmed && task.runs().stream().noneMatch(run -> run.suspicion.any());
+        boolean mayHaveIdleCores = task.confirmed && task.runs().stream().noneMatch(run -> run.suspicion.blamed());
         for (int lane = 0; lane < lanes.size(); lane++) {
             // A task that may have ended a node starts nothing on idle cores, but its compositions that are under way
             // keep their work.

@@ -105,6 +105,32 @@ class RivalRunsTest {
     }
 
     @Test
+    void aSearchOnIdleNodesGoesOnAfterTheLossOfOne() {
+        Simulation cluster = searchingOnIdleNodes();
+        SimulatedAttempt search = searches(cluster).getFirst();
+
+        cluster.node(search.spec.members().getFirst().peer()).kill();
+        cluster.time.pass(15_000);
+
+        assertThat(searches(cluster)).hasSize(1).doesNotContain(search);
+    }
+
+    @Test
+    void aSearchThatLosesANodeAtEveryStartGetsNoMoreIdleNodes() {
+        Simulation cluster = searchingOnIdleNodes();
+
+        for (int loss = 0; loss < 5; loss++) {
+            cluster.node(searches(cluster).getFirst().spec.members().getFirst().peer())
+                    .kill();
+            cluster.time.pass(2_000);
+        }
+        cluster.time.pass(15_000);
+
+        assertThat(searches(cluster)).isEmpty();
+        assertThat(lanes(running(cluster, 0))).contains(1);
+    }
+
+    @Test
     void aNewLeaderLeavesBothRunsAsTheyAre() {
         Simulation cluster = racing(20);
         submit(cluster, SimulatedTask.search(0, 3_000, 10).composedIn(300));
@@ -194,6 +220,15 @@ class RivalRunsTest {
         return cluster;
     }
 
+    /** Its composition leads, so the search has only nodes that would be idle. */
+    private static Simulation searchingOnIdleNodes() {
+        Simulation cluster = racing(100);
+        submit(cluster, SimulatedTask.search(0, 10_000, 100).composedIn(3_000));
+        cluster.time.pass(40_000);
+        assertThat(searches(cluster).getFirst().group.members()).hasSizeGreaterThan(10);
+        return cluster;
+    }
+
     private static SimulatedClient submit(Simulation cluster, SimulatedTask task) {
         return cluster.submit("ann", OPTIONS, List.of(task));
     }
@@ -208,6 +243,12 @@ class RivalRunsTest {
     private static List<SimulatedAttempt> running(Simulation cluster, int task) {
         return cluster.attempts.stream()
                 .filter(attempt -> attempt.running() && attempt.task.id() == task)
+                .toList();
+    }
+
+    private static List<SimulatedAttempt> searches(Simulation cluster) {
+        return running(cluster, 0).stream()
+                .filter(attempt -> !attempt.spec.role().composes())
                 .toList();
     }
 

@@ -210,3 +210,38 @@ A model that wrote none of these checked them.
 | `ZoneCostTest` | Stricter. It allowed 20 times the work for 10 times the stroke, and now twice for 1,000 times, also for an exact scan. The known issue that became a plain test has the same limit. |
 | `ClockSetKindTest` | Two rows went from diagrams to zones, which is the change itself. A new row, a loop without a token, keeps the old rule tested. |
 | `TurnToZonesTest` | The old test has the same seeds, faults and 3.5 times a node's memory. The new one asks for 1.5 times, lowered after a failure. That is fair, since a marking cannot be split and one of its lines has 40% of the states in one. But it tests products on disk less. |
+
+## Scripts of earlier bugs whose set-up 0.7.0 has broken
+
+Each earlier bug came with a script on real processes. At 011166c8, on an overloaded machine, 217 of the 238 passed as they stood.
+Fourteen of the rest no longer reach what they ask. A model that wrote neither the changes nor these tests ran a copy of each, in which only the set-up differs. All fourteen passed, once each. It then read the tests that stand in for them.
+
+| Script | Changed in the copy | Test |
+|---|---|---|
+| `operator-later-disk-after-restore`, `operator-restore-then-older-disk` | The restore follows the manual: the backup's connection file, and `catalog recover` | `RestoredCatalogTest.aDiskOfTheLostHistoryIsMergedWithThePresentOne` |
+| `ops-merge-moves-catalog-out-of-reach` | The same | `RestoredCatalogTest.theDiskOfALaterMemberIsMergedAndLeavesTheRestoredMemberInPlace`, `RecoveryReportTest.aFileThatNamesOnlyFormerMembersLeadsToThePresentOnes` |
+| `ops-merge-deletes-copy-with-only-spare`, `ops-merge-ignores-spare-snapshot` | The same, also in their controls | `DamagedLeftoverTest.withAnyFilesLost` |
+| `ops-merged-jobs-listed-as-newest` | The same | `LeftoverImporterTest.mergedJobsAreListedByTheirDatesAndTheCatalogsOwnAsTheyCame` |
+| `ops-merged-result-expires-with-older-job` | The same, and a retention of 120 s for 45 | `LeftoverImporterTest.aJobExpiresByItsNewestEnding` |
+| `operator-K7-form-after-lost-disk` | `catalog recover` after two disks of three are lost | `RestoredCatalogTest.membersOfWhichMostAreCopiedOrEmptyDenyNothingAndGoOnOnceTheirOwnDisksAreBack`, `OlderMembersTest.theOnlyMembersBackupGivesWayToASecondMember` |
+| `sched-full-disk-keeps-its-work` | The model begins with a hopper that composition gives up on. An `anytime` window used to do that. | `SavedWorkTest.aSearchLeavesANodeWhoseDiskIsFull` |
+| `sched-shared-count-thrown-away` | The same | `ClusterRunnerTest.theAnswerOfTheJoinedRunStandsWhateverBecomesOfTheSecond` |
+| `sched-borrowed-search-not-resumed` | The same, with a third of the states | `SavedWorkTest.aBorrowedSearchIsResumed` |
+| `sched-rejoined-node-strands-jobs` | The same, with a quarter of the states | `RejoiningDriversTest.allJobsEndAfterThePauseOfANodeThatDrivesMany`, `FaultSimulationTest.theSameHoldsIfSessionsCarryFewMessagesAtOnce` |
+| `history-time-limit-doubles-against` | It expects `decided` for `failed` | `ClusterJobTest.underATimeLimitTheOldModelDoesNotWaitForTheNew` |
+| `reuse-response-ignores-kept-graph` | The hopper | `ReuseLimitsTest.aNewResponseAcrossSwitchesIsJudgedOnTheKeptGraph` |
+
+The two smaller models were second tries: at full size, those scripts ran out of their own time. In the first of them the search had resumed, and then lacked memory after its count.
+The test for the time limit holds the cause, that both models start at once, and not the seconds. The others ask at least what their scripts do, on simulated nodes or within one process.
+
+**The last script still shows its bug on its own model,** which is now composed. A new `leads to` that names a step explores 2 states where it should explore none, and the task is composed again.
+On 1.9e7 states that took 1.9 processor seconds, against 0.7 for a property that names no step, and 72 for a search. So it is left as a known issue.
+The same model wrote two tests for it, which nobody else has read: `aNewResponseToAStepExploresNoStationOfAComposedModelAgain`, and the marked `aNewResponseToAStepIsJudgedOnTheKeptComposition`.
+
+Four more are excused as before: `stress-K9`, `stress-K17`, `operator-rerun-leaves-dead-file` and `history-restore-spins-forever`. Three showed once, with four runnable threads to a core:
+
+| Script | Seen | Repeated |
+|---|---|---|
+| `one-token-wide-net-is-slow` | 13 s for 10 | 8 s. In three turns it took 19 to 20 processor seconds, and 0.6.0 took 18 to 19. |
+| `stress-K16` | 80 s for 65, its own restarts included | 60 s. The node's log had the job ending after 31.3 s of its 30. |
+| `disk-failed-fsync-loses-catalog` | One result of 20 was not served as before, after the reboot | **Not explained.** 40 repeats passed, and served 11 to 20 s after the reboot. That run took 100 s for their 49 to 77, which fits a start that overran the script's 45 s: it then asks each job only once. The script keeps no logs. |

@@ -245,3 +245,17 @@ Four more are excused as before: `stress-K9`, `stress-K17`, `operator-rerun-leav
 | `one-token-wide-net-is-slow` | 13 s for 10 | 8 s. In three turns it took 19 to 20 processor seconds, and 0.6.0 took 18 to 19. |
 | `stress-K16` | 80 s for 65, its own restarts included | 60 s. The node's log had the job ending after 31.3 s of its 30. |
 | `disk-failed-fsync-loses-catalog` | One result of 20 was not served as before, after the reboot | **Not explained.** 40 repeats passed, and served 11 to 20 s after the reboot. That run took 100 s for their 49 to 77, which fits a start that overran the script's 45 s: it then asks each job only once. The script keeps no logs. |
+
+## The shield, shown verdicts and the owners' logs
+
+A model that wrote none of these changes compared them with f9bb9e5d.
+
+| Test | Judgement |
+|---|---|
+| `tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes` | **Weaker, and left so.** The assertions are the same, but its job has nine nodes for eight. Of seeds 1 to 10, it holds for nine on nine nodes, and for three on eight. The old seed is one of the three. [Without a shield](shielded-members.md#tests-whose-expectation-changed) it held for six, so the scheduler never kept to two turns. A third costs one restore, and no work. |
+| `tasksThatDoNotFitSideBySideTakeTwoTurnsAtMostWithNoNodeToSpare` | Rightly changed to ten seeds. The simulation is deterministic, but any change of the scheduler decides anew whether one seed passes. As a known issue it guards nothing. |
+| `aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup` | As strict as the shield allows. The fault, the times and the assertions are the same, and the floor on seven nodes is seven eighths. It no longer shows that one job gets all of eight nodes by itself, which the shield forbids. |
+| `FenceWatch`, which passes over the notes of rulings | As strict. Those notes are new, and hold no attempt's answer. Every note that it read before is still read. |
+| `SenderLogTest` | Stricter. The old test draws the same faults from the same seeds, and its owners forget what real ones do. Two tests are new. Merged periods only add batches and changed markings, and an owner that does not know a checkpoint fires all steps again, so no state can be missed. |
+| `ShieldedMembersTest`, with several jobs | It only gained cases. |
+| `ShownVerdictsTest` | New. It lacked a [driver that goes on after its successor began](shown-verdicts.md), which lost a verdict. |

@@ -187,3 +187,24 @@ Real processes on a machine with more than a process for each core, one run each
 etcd takes under 1 s in the first four. Here 10 s, or 30 s for three members, are the wait for the absent member, and most of the rest is the start of the processes.
 
 `HealingTortureTest` passed three rounds with each of two seeds, with at least 16 additions and 12 removals of members. Its first version had its faults so close together that the leader added one member in all, and was changed for that.
+
+## A reading and an attack after the last mends
+
+A model that wrote none of this read the confirmed lead, the three named members, the calls to the witnesses and the takeover. It found no further denial.
+
+It then ran real processes, each on an ext4 disk of its own that loses all unsynced writes at a cut. An image was a copy of the whole disk. Two clients submitted and cancelled jobs through every node, and a third read them.
+The layouts were three named members with one worker or three, and five with two. The machine had three processes for each core.
+
+| Fault | Rounds | Outcome |
+|---|---|---|
+| A power cut, and one member stays away | 6 | Four of five served after 20 to 30 s, and two of three after 43 and 45 s. |
+| A minority is paused, and some or all workers. After a cut, one of the other members stays away and *f* disks are images. | 12 | Seven started with every job, and five waited. |
+| All members but one are images, and that one stays away | 5 | All waited for it. |
+| A member is replaced, and returns as an image in a cut from which another stays away | 6 | Four started with every job. The two without a witness waited. |
+| Three leaders in a row are paused, and each is asked as it wakes | 6 | The third's successor took a job after 2.4 to 3.3 s. |
+| A disk is wiped, with or without a cut of all | 6 | It caught up. |
+| Workers are drained, killed and wiped, appointed members among them | 7 | The next job was taken within 0.6 s. |
+
+None of 3,537 jobs was denied, and no result changed. A token stayed valid, and a revoked one ended. The build before the witnesses were told of every write denied jobs in its first round of the third kind.
+
+Twice, a member that had missed five jobs was recovered alone. The others took no write in 55 s without it, and once all were up, every result was as it had been shown.

@@ -115,3 +115,8 @@ A second reader, a model, compared these with the tests before the shield:
 - `theLeaderOfALargeClusterTakesNoTaskHoweverMuchWaits` had also had its wait cut from 20 s to 10 s. It is back, and passes.
 - `tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes` **was eased**: three more nodes give its job nine, where it had eight. With eight a task takes three turns. That case is back as a known issue. It costs a restore, and no work.
 - `ShieldedMembersTest` had only one crashing job at a time, which hid the repeated stalls above. It still has only three members.
+
+## Left as it is
+
+A further reader, a model, found no fault in the shared minority. It weighed having all jobs share it from the start, which would end the first stall and need less code. That leaves three of five members idle,
+so a night on eight machines takes a third longer, to spare a stall of 10 to 14 s that loses nothing. It is not built. From 200 nodes on, no member takes tasks anyway.

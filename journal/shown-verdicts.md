@@ -36,6 +36,8 @@ Three members ran a revision of the full factory without reuse, under a limit of
 | Before | 381 | 581 | 6 of 22 |
 | After | 381 | 381 | 0 of 22 |
 
+The second reader ran seven more revisions on four nodes, under limits of 10 to 18 s. It killed all nodes, or the leader and the busy ones, once verdicts were shown. No result had more undecided than had been open.
+
 ## What is left
 
 A job that ends as `failed`, `cancelled` or `stopped` has no passes, whatever it has shown. Rulings are not carried across an upgrade that changes the protocols.

@@ -25,6 +25,22 @@ The host thus differs more between the rows than some mends gain, and other chan
 `check` lost 3 s in each command while the paused member was first in its list. It now asks a member that has not answered in 0.3 s whether it lives, and 0.3 s later the next one.
 If that one answers first, it gets the request. Commands 13 s after the pause took 0.9 to 2.3 s, and 1.0 to 2.2 s before it, where they had taken about 4 s. One that meets the pause itself took 2.8 to 4.1 s.
 
+## Measured again
+
+A model that wrote none of this ran the same layout on 011166c87, for 47 s a run. The waits are the seconds for which the host held the machine's cores back.
+
+| Phase and client | Checks | Slowest 1%, s | In each run, s | Waits |
+|---|---|---|---|---|
+| Calm, at the peak | 2,183 | **1.85** | 2.11, 1.37, 1.82 | 3, 5, 1 |
+| Paused. The client leaves a silent member as `check` does, and asks a follower first. | 2,148 | **7.1** | 4.86, 8.39, 3.94 | 239, 512, 59 |
+| The same, and it asks the leader first | 2,068 | **6.4** | 3.89, 8.27, 2.87 | 174, 642, 0 |
+| Paused. The client waits 10 s for a silent member. | 2,116 | 10.9 | 10.4, 11.1, 10.6 | 6, 4, 1 |
+
+The calm aim is met. **That of 4 s is not confirmed on 2,000 checks:** the host disturbed five of the six runs, and the one quiet run has 663.
+The last row measures its client's patience. In eight of its 15 clusters no check met that wait, and their slowest 1% took 1.7 to 3.1 s, of 1,134 checks. So a script must leave a silent member as the command does.
+
+`submit` of 300 small revisions to five new nodes took 6.3, 7.1 and 4.6 s, one after another, just before the disturbed runs.
+
 ## What was rejected
 
 | Option | Why not |

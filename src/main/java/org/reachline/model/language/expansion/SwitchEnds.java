@@ -156,6 +156,7 @@ record SwitchEnds(ExpandedText model, Statement.Switch statement) {
                 throw name.error(
                         "a side of a switch names each mode once, and this one has '%s' twice".formatted(mode.get()));
             }
+            mode.ifPresent(used -> requireConfigurationWith(used, name));
             if (end.any()) {
                 entries.removeIf(entry -> !entry.modes().contains(name.text()));
             } else {
@@ -164,6 +165,14 @@ record SwitchEnds(ExpandedText model, Statement.Switch statement) {
             }
         }
         return new Side(names, entries, modes, ends.stream().anyMatch(Statement.End::any));
+    }
+
+    /** Without this, a forgotten index would leave the mode's values unchecked, and the model would pass with no switch. */
+    private void requireConfigurationWith(String mode, Name side) {
+        if (model.configurations.all().stream().noneMatch(entry -> entry.modes().contains(mode))) {
+            throw side.error("no configuration has the mode '%s'; give it to one, as in 'configuration Line[%s]'"
+                    .formatted(mode, mode));
+        }
     }
 
     private List<String> existing(Name name) {

@@ -149,6 +149,10 @@ final class ModesTest {
             configuration Low { }                                   | 'Low' is repeated
             switch s : Full -> Lo                                   | unknown configuration or value of a mode 'Lo'; did you mean 'Low'?
             switch s : any Aire -> Low                              | unknown mode 'Aire'; did you mean 'Air'?
+            mode Shift = Day, Night  switch s : any Shift -> any Shift | no configuration has the mode 'Shift'
+            mode Shift = Day, Night  switch s : Day <-> Night       | no configuration has the mode 'Shift'
+            switch s : Full -> Low keep oven                        | no such instance; it is an array, so name an element such as 'oven[1]'
+            switch s : Full -> Low when oven.a                      | unknown instance 'oven'; it is an array, so name an element such as 'oven[1]'
             switch s : Red, Blue -> Low                             | has 'Recipe' twice
             switch s : Red -> Blue when oven[3].a                   | (for Recipe = Red, Air = Full)
             """)

@@ -67,10 +67,22 @@ final class Lexer {
         }
         if (first < ASCII_END ? continuesAsciiName(first) : Character.isUnicodeIdentifierStart(first)) {
             String word = word(start);
+            if (startsPlcTime(word)) {
+                throw new ModelException(
+                        start, "write a time without '" + word + "#', as in 350ms; '#' starts a comment");
+            }
             return new SourceToken(
                     KEYWORDS.contains(word) ? SourceToken.Kind.KEYWORD : SourceToken.Kind.NAME, word, start);
         }
         return sign(start);
+    }
+
+    /** Whether the word just read begins a time such as {@code T#350ms}, whose value would be lost as a comment. */
+    private boolean startsPlcTime(String word) {
+        return peek() == '#'
+                && (word.equalsIgnoreCase("T") || word.equalsIgnoreCase("TIME"))
+                && offset + 1 < text.length
+                && isDigit(text[offset + 1]);
     }
 
     private SourceToken string(Location start) {

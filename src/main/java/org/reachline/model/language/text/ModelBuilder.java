@@ -242,7 +242,7 @@ public final class ModelBuilder {
 
     private Namespace<MemberBlock> checkedConfigurations() {
         Hierarchy hierarchy = new Hierarchy(modules);
-        NumberChecker numbers = new NumberChecker(modules);
+        NumberChecker numbers = new NumberChecker(modules, unit);
         UnitChecker units = new UnitChecker(modules);
         Consumer<MemberBlock> check = block -> {
             new BlockChecker(modules, block).check();

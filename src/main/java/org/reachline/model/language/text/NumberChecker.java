@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.diagnostic.ModelException;
@@ -17,6 +18,7 @@ import org.reachline.model.language.syntax.Operand;
 final class NumberChecker {
 
     private final Namespace<MemberBlock> modules;
+    private final @Nullable ClockUnit unit;
     private final Set<Use> checked = new HashSet<>();
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
 
@@ -26,8 +28,9 @@ final class NumberChecker {
         }
     }
 
-    NumberChecker(Namespace<MemberBlock> modules) {
+    NumberChecker(Namespace<MemberBlock> modules, @Nullable ClockUnit unit) {
         this.modules = modules;
+        this.unit = unit;
     }
 
     /** The block's nesting must be known to be finite and within the limit. */
@@ -60,7 +63,7 @@ final class NumberChecker {
         }
     }
 
-    private static void checkOwnNumbers(Use use) {
+    private void checkOwnNumbers(Use use) {
         MemberBlock block = use.block();
         for (Member.Transition transition : block.transitions.values()) {
             transition.takes().forEach(arc -> check(arc, use));
@@ -79,7 +82,7 @@ final class NumberChecker {
         }
     }
 
-    private static void check(Member.Arc arc, Use use) {
+    private void check(Member.Arc arc, Use use) {
         if (use.value(arc.weight()) == 0) {
             throw new ModelException(arc.weight().location(), "a weight must be at least 1, not 0");
         }
@@ -87,7 +90,7 @@ final class NumberChecker {
         int latest = arc.latest() == null ? Arithmetic.UNKNOWN : use.value(arc.latest());
         if (latest != Arithmetic.UNKNOWN && earliest > latest) {
             throw new ModelException(
-                    arc.earliest().location(), "the interval [" + earliest + ", " + latest + "] ends before it starts");
+                    arc.earliest().location(), "the interval [%s, %s] ends before it starts".formatted(ClockUnit.format(earliest, unit), ClockUnit.format(latest, unit)));
         }
     }
 

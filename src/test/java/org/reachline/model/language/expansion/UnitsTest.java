@@ -40,6 +40,8 @@ final class UnitsTest {
             unit 1ms                       | 0   | d * d | 2s     | two times cannot be multiplied
             unit 1ms                       | 0   | 3 s   | 2s     | write a time without a space: 3s
             unit 1ms                       | 0   | 3sec  | 2s     | a time ends in us, ms, s, min or h
+            unit 1ms constant T = 1s constant U = T#300ms | 0 | U | 2s | write a time without 'T#'
+            unit 10ms module N { place p  transition t : p[2s, 1.9s] -> } | 0 | 3s | 2s | the interval [2000ms, 1900ms] ends
             unit 1ms unit 10ms             | 0   | 3s    | 2s     | a model has one unit, and it is 1ms
             unit 0ms                       | 0   | 3s    | 2s     | expected a time such as 1ms
             unit 1ms module N { place p = 2s }             | 0 | 3s | 2s | is a time, but a number of tokens is needed

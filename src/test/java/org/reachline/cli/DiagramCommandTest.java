@@ -72,6 +72,22 @@ class DiagramCommandTest {
         assertThat(own).hasContent("digraph diagram { a -> b }");
     }
 
+    @Test
+    void refusesToWriteGraphvizTextUnderAPicturesName() throws IOException {
+        Path picture = folder.resolve("line.svg");
+        assertThat(CommandRun.of("diagram", pusher(), "-o", picture).expect(2).err())
+                .contains("| dot -Tsvg -o");
+        assertThat(picture).doesNotExist();
+    }
+
+    @Test
+    void anInstancesArgumentsAreShownAsTimes() throws IOException {
+        Path model = Files.writeString(
+                folder.resolve("timed.tnces"),
+                "import standard  unit 10ms  configuration C { instance belt : Conveyor(3, 350ms, 1s) }");
+        assertThat(draw(model)).contains("Conveyor(3, 350ms, 1000ms)");
+    }
+
     private Path pusher() throws IOException {
         return Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);
     }

@@ -5,17 +5,23 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableTable;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.ReactionNames;
@@ -34,6 +40,7 @@ public record Edits(List<String> modules, List<String> descriptions) {
     private static final int MOST_DESCRIPTIONS = 40;
     private static final String KEEP = " keep ";
     private static final String BY_CLOCK = " restarting changed clocks";
+    private static final Pattern BOUNDS = Pattern.compile(" (after|within) ");
     private static final int LONGEST_DESCRIPTION = 400;
 
     public static Edits between(Definitions before, Definitions after) {
@@ -60,6 +67,10 @@ public record Edits(List<String> modules, List<String> descriptions) {
                         renames(title.name(), was, after.blocks().getOrDefault(title, Definition.ABSENT))));
         SortedSet<String> modules = new TreeSet<>();
         List<String> lines = new ArrayList<>();
+        // The configurations of an array share their text, so one edit to it is told once. The key is the array and the
+        // edit.
+        ListMultimap<Map.Entry<String, String>, String> inArrays =
+                MultimapBuilder.linkedHashKeys().arrayListValues().build();
         for (Definitions.Title title :
                 Sets.union(after.blocks().keySet(), before.blocks().keySet())) {
             Definition was = before.blocks().get(title);
@@ -69,8 +80,8 @@ public record Edits(List<String> modules, List<String> descriptions) {
                 lines.add((was == null ? "added " : "removed ") + title.keyword() + " " + title.name());
                 continue;
             }
-            List<String> changes = changes(was, renames, is);
-            if (!changes.isEmpty()) {
+            boolean isChanged = differingStatements(was, renames, is) > 0;
+            if (isChanged) {
                 modules.add(title.name());
             }
             Set<String> reactions = reactionsOf(is);
@@ -80,7 +91,7 @@ public record Edits(List<String> modules, List<String> descriptions) {
                         .forEach(story -> lines.add(title.name() + ": added the reaction " + story));
                 Sets.difference(earlier, reactions)
                         .forEach(story -> lines.add(title.name() + ": removed the reaction " + story));
-                if (reactions.equals(earlier) && !changes.isEmpty()) {
+                if (reactions.equals(earlier) && isChanged) {
                     lines.add(title.name() + ": changed its function blocks");
                 }
                 continue;
@@ -89,8 +100,18 @@ public record Edits(List<String> modules, List<String> descriptions) {
                     .filter(name -> renames.contains(title.name(), name))
                     .forEach(name ->
                             lines.add(title.name() + ": renamed " + name + " to " + renames.get(title.name(), name)));
-            changes.forEach(change -> lines.add(title.name() + ": " + change));
+            for (String change : isChanged ? changes(was, renames, is) : List.<String>of()) {
+                int bracket = title.name().indexOf('[');
+                if (title.keyword().equals("configuration") && bracket >= 0) {
+                    inArrays.put(Map.entry(title.name().substring(0, bracket), change), title.name());
+                } else {
+                    lines.add(title.name() + ": " + change);
+                }
+            }
         }
+        Multimaps.asMap(inArrays)
+                .forEach((edit, names) -> lines.add(names.getFirst()
+                        + (names.size() == 1 ? "" : " and " + (names.size() - 1) + " more") + ": " + edit.getValue()));
         lines.addAll(changes(before.outside(), renames, after.outside()));
         return new Edits(List.copyOf(modules), shortened(lines, mostDescriptions));
     }
@@ -113,29 +134,50 @@ public record Edits(List<String> modules, List<String> descriptions) {
         }
         Table<String, String, String> renames = HashBasedTable.create();
         Streams.forEachPair(went.stream(), came.stream(), renames.row(module)::put);
-        int left = changes(was, renames, is).size();
-        return left == 0 || left + renames.size() < changes(was, none, is).size() ? renames : none;
+        int left = differingStatements(was, renames, is);
+        return left == 0 || left + renames.size() < differingStatements(was, none, is) ? renames : none;
     }
 
     private static List<String> without(List<String> names, List<String> others) {
         return List.copyOf(Sets.difference(new LinkedHashSet<>(names), Set.copyOf(others)));
     }
 
+    private static MapDifference<String, String> difference(
+            Definition was, Table<String, String, String> renames, Definition is) {
+        return Maps.difference(was.statements().apply(renames), is.statements().apply(ImmutableTable.of()));
+    }
+
+    private static int differingStatements(Definition was, Table<String, String, String> renames, Definition is) {
+        MapDifference<String, String> difference = difference(was, renames, is);
+        return difference.entriesDiffering().size()
+                + difference.entriesOnlyOnLeft().size()
+                + difference.entriesOnlyOnRight().size();
+    }
+
+    /** A statement that has the same times in another unit is not told. */
     private static List<String> changes(Definition was, Table<String, String, String> renames, Definition is) {
-        MapDifference<String, String> difference =
-                Maps.difference(was.statements().apply(renames), is.statements().apply(ImmutableTable.of()));
+        MapDifference<String, String> difference = difference(was, renames, is);
+        Map<String, String> before = was.forReaders().apply(renames);
+        Map<String, String> after = is.forReaders().apply(ImmutableTable.of());
         List<String> changes = new ArrayList<>();
-        difference
-                .entriesDiffering()
-                .forEach((start, rest) -> changes.add(
-                        change(start, requireNonNull(rest.leftValue()), requireNonNull(rest.rightValue()))));
-        difference.entriesOnlyOnLeft().forEach((start, rest) -> changes.add("removed " + start + rest));
-        difference.entriesOnlyOnRight().forEach((start, rest) -> changes.add("added " + start + rest));
+        for (String start : difference.entriesDiffering().keySet()) {
+            String earlier = requireNonNull(before.get(start));
+            String later = requireNonNull(after.get(start));
+            if (!earlier.equals(later)) {
+                changes.add(change(start, earlier, later));
+            }
+        }
+        difference.entriesOnlyOnLeft().keySet().forEach(start -> changes.add("removed " + start + before.get(start)));
+        difference.entriesOnlyOnRight().keySet().forEach(start -> changes.add("added " + start + after.get(start)));
         return changes;
     }
 
-    /** A switch may keep dozens of instances, so of two such lists only the difference is told. */
+    /** A formula may be long, and a switch may keep dozens of instances. So a changed bound, or such a list, is told alone. */
     private static String change(String start, String was, String is) {
+        Matcher bounds = BOUNDS.matcher(was);
+        if (start.startsWith("property ") && bounds.find() && is.startsWith(was.substring(0, bounds.end()))) {
+            return "changed " + start + " from" + was.substring(bounds.start()) + " to" + is.substring(bounds.start());
+        }
         int keep = was.lastIndexOf(KEEP) + KEEP.length();
         if (!start.startsWith("switch ")
                 || keep < KEEP.length()

@@ -11,6 +11,11 @@ import org.reachline.testing.Models;
 
 class EditsTest {
     private static final String OLD = Models.PUSHER;
+    private static final String TIMED = """
+            unit 10ms  constant SOAK = 2s  constant N = 2  mode Recipe = Light, Heavy, Rinse
+            module Tank(d, n) { place p = n  transition t : p[SOAK, d + 100ms] -> p }
+            configuration Wash[Recipe] { instance tank : Tank(2 * SOAK, N)  property takt : tank.t leads to tank.t within 5s }
+            """;
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -86,6 +91,34 @@ class EditsTest {
         assertThat(between(old, renamed).descriptions()).containsExactly("M: renamed b to c");
         assertThat(between(old, renamed.replace("cell.m.c", "cell.m.a")).modules())
                 .containsExactly("D");
+    }
+
+    @Test
+    void anEditShowsTimesAsTimesAndCountsAsCounts() {
+        assertThat(between(TIMED, TIMED.replace("2s", "3s").replace("N = 2", "N = 3"))
+                        .descriptions())
+                .containsExactly(
+                        "Tank: changed transition t : p[2000ms, (d + 100ms)] -> p to transition t : p[3000ms, (d + 100ms)] -> p",
+                        "Wash[Light] and 2 more: changed instance tank : Tank(4000ms, 2) to instance tank : Tank(6000ms, 3)",
+                        "changed constant SOAK = 2000ms to constant SOAK = 3000ms",
+                        "changed constant N = 2 to constant N = 3");
+    }
+
+    @Test
+    void anEditToAnArrayOfConfigurationsIsToldOnce() {
+        Edits edits = between(TIMED, TIMED.replace("within 5s", "within 6s"));
+
+        assertThat(edits.modules()).containsExactly("Wash[Heavy]", "Wash[Light]", "Wash[Rinse]");
+        assertThat(edits.descriptions())
+                .containsExactly("Wash[Light] and 2 more: changed property takt from within 5000ms to within 6000ms");
+    }
+
+    @Test
+    void anotherUnitChangesTheTimedModulesButIsToldAlone() {
+        Edits edits = between(TIMED, TIMED.replace("unit 10ms", "unit 1ms"));
+
+        assertThat(edits.modules()).contains("Tank", "Wash[Light]");
+        assertThat(edits.descriptions()).containsExactly("changed unit 10ms to unit 1ms");
     }
 
     @Test

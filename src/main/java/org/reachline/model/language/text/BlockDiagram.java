@@ -2,7 +2,6 @@ package org.reachline.model.language.text;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,14 +11,12 @@ import org.reachline.model.Diagram;
 import org.reachline.model.ReactionNames;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
-import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.Reference;
 
 /** Draws one module or configuration as its text has it: ports, places and transitions, or instances and connections. Use once. */
 final class BlockDiagram {
     private final MemberBlock block;
     private final Namespace<MemberBlock> modules;
-    private final @Nullable ClockUnit unit;
     private final MemberText text;
     private final List<Diagram.Node> nodes = new ArrayList<>();
     private final List<Diagram.Arrow> arcs = new ArrayList<>();
@@ -32,8 +29,7 @@ final class BlockDiagram {
     BlockDiagram(MemberBlock block, Namespace<MemberBlock> modules, @Nullable ClockUnit unit) {
         this.block = block;
         this.modules = modules;
-        this.unit = unit;
-        text = new MemberText(List.copyOf(block.parameters.values()), block.constants, Map.of());
+        text = new MemberText(List.copyOf(block.parameters.values()), block.constants, Map.of(), Reference::text, unit);
     }
 
     Diagram draw() {
@@ -91,11 +87,10 @@ final class BlockDiagram {
                         guard.isEmpty() ? "" : "when " + guard,
                         transition.needsAllTriggers() && transition.triggers().size() > 1 ? "on all events" : ""));
         for (Member.Arc arc : transition.takes()) {
-            String earliest = time(arc.earliest());
-            String interval =
-                    arc.latest() == null && text.number(arc.earliest()).equals("0")
-                            ? ""
-                            : "[%s, %s]".formatted(earliest, arc.latest() == null ? "inf" : time(arc.latest()));
+            String earliest = text.time(arc.earliest());
+            String interval = arc.latest() == null && earliest.equals("0")
+                    ? ""
+                    : "[%s, %s]".formatted(earliest, arc.latest() == null ? "inf" : text.time(arc.latest()));
             arcs.add(Diagram.arc(arc.place().text(), id, text.number(arc.weight()), interval));
         }
         transition.puts().forEach(arc -> arcs.add(Diagram.arc(id, arc.place().text(), text.number(arc.weight()), "")));
@@ -135,12 +130,5 @@ final class BlockDiagram {
 
     private void add(Name name, Diagram.Shape shape, List<String> lines) {
         nodes.add(new Diagram.Node(name.text(), shape, lines));
-    }
-
-    /** One that depends on a parameter stays an expression. */
-    private String time(Operand operand) {
-        String number = text.number(operand);
-        Long units = Longs.tryParse(number);
-        return units == null ? number : ClockUnit.format(units, unit);
     }
 }

@@ -3,12 +3,12 @@ package org.reachline.model.language.text;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +31,19 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
     /** Modules and configurations have a namespace each. */
     public record Title(String keyword, String name) {}
 
+    /** Makes the writer of one block's members. */
+    private interface Writers {
+        MemberText of(Table<String, String, String> renames, @Nullable ClockUnit unit);
+    }
+
     public static Definitions of(List<Declaration> declarations) {
         Constants constants = new Constants();
         Iterables.filter(declarations, Declaration.Constant.class).forEach(constants::declare);
         constants.resolve();
+        ClockUnit modelUnit = Streams.stream(Iterables.filter(declarations, Declaration.Unit.class))
+                .map(Declaration.Unit::unit)
+                .findFirst()
+                .orElse(null);
         PathRenames paths = new PathRenames(declarations);
         Map<Title, Definition> blocks = new LinkedHashMap<>();
         Map<String, Constants> inConfigurations = new HashMap<>();
@@ -46,11 +55,13 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                         block(
                                 members,
                                 null,
-                                renames -> new MemberText(
+                                modelUnit,
+                                (renames, unit) -> new MemberText(
                                         members,
                                         constants,
                                         renames.row(name.text()),
-                                        paths.inModule(name.text(), renames))));
+                                        paths.inModule(name.text(), renames),
+                                        unit)));
             } else if (declaration instanceof Declaration.Configuration(Name name, Name base, List<Member> members)) {
                 Constants own = constants.in(members, budget);
                 inConfigurations.put(name.text(), own);
@@ -59,14 +70,17 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                         block(
                                 members,
                                 base,
-                                renames -> new MemberText(
-                                        members, own, Map.of(), paths.inConfiguration(name.text(), renames))));
+                                modelUnit,
+                                (renames, unit) -> new MemberText(
+                                        members, own, Map.of(), paths.inConfiguration(name.text(), renames), unit)));
             }
         }
         return new Definitions(
                 blocks,
                 new Definition(
-                        List.of(), renames -> outside(declarations, constants, inConfigurations, paths, renames)),
+                        List.of(),
+                        renames -> outside(declarations, constants, inConfigurations, paths, renames, null),
+                        renames -> outside(declarations, constants, inConfigurations, paths, renames, modelUnit)),
                 new ModuleDemands(Iterables.filter(declarations, Declaration.ModuleType.class), constants));
     }
 
@@ -75,8 +89,9 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
             Constants constants,
             Map<String, Constants> inConfigurations,
             PathRenames paths,
-            Table<String, String, String> renames) {
-        MemberText text = new MemberText(List.of(), constants, Map.of(), paths.atTopLevel(renames));
+            Table<String, String, String> renames,
+            @Nullable ClockUnit unit) {
+        MemberText text = new MemberText(List.of(), constants, Map.of(), paths.atTopLevel(renames), unit);
         Map<String, String> outside = new LinkedHashMap<>();
         for (Declaration declaration : declarations) {
             switch (declaration) {
@@ -91,10 +106,11 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                                                     change.source().text(), constants),
                                             Map.of(),
                                             paths.inConfiguration(
-                                                    change.source().text(), renames))));
+                                                    change.source().text(), renames),
+                                            unit)));
                 case Declaration.Setting(Name keyword, Name value) -> outside.put(keyword.text(), " " + value.text());
                 case Declaration.Constant constant ->
-                    outside.put("constant " + constant.name().text(), " = " + constants.value(constant.name()));
+                    outside.put("constant " + constant.name().text(), " = " + text.quantity(constant.value()));
                 case Declaration.Allow(Name name, Name where) ->
                     outside.put("allow " + name.text() + (where == null ? "" : " in " + where.text()), "");
                 case Declaration.Deny(Name name) -> outside.put("deny " + name.text(), "");
@@ -102,7 +118,7 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                     outside.put("property " + property.name().text(), " : " + text.property(property));
                 case Declaration.Fairness line ->
                     outside.put(text.of(new Member.LocalFairness(line)).getKey(), "");
-                case Declaration.Unit(ClockUnit unit) -> outside.put("unit", " " + unit);
+                case Declaration.Unit(ClockUnit stated) -> outside.put("unit", " " + stated);
                 case Declaration.ModuleType _, Declaration.Configuration _ -> {}
             }
         }
@@ -137,28 +153,32 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
     }
 
     private static Definition block(
-            List<Member> members, @Nullable Name base, Function<Table<String, String, String>, MemberText> writer) {
+            List<Member> members, @Nullable Name base, @Nullable ClockUnit unit, Writers writers) {
         List<String> localNames = members.stream()
                 .filter(member -> member instanceof Member.Parameter
                         || member instanceof Member.Place
                         || member instanceof Member.Transition)
                 .map(member -> ((Member.Named) member).name().text())
                 .toList();
-        return new Definition(localNames, renames -> {
-            MemberText text = writer.apply(renames);
-            Map<String, String> statements = new LinkedHashMap<>();
-            if (base != null) {
-                statements.put("extends", " " + base.text());
-            }
-            int parameters = 0;
-            for (Member member : members) {
-                Map.Entry<String, String> statement = text.of(member);
-                statements.put(
-                        statement.getKey(),
-                        member instanceof Member.Parameter ? " at position " + ++parameters : statement.getValue());
-            }
-            return statements;
-        });
+        return new Definition(
+                localNames,
+                renames -> statements(members, base, writers.of(renames, null)),
+                renames -> statements(members, base, writers.of(renames, unit)));
+    }
+
+    private static Map<String, String> statements(List<Member> members, @Nullable Name base, MemberText text) {
+        Map<String, String> statements = new LinkedHashMap<>();
+        if (base != null) {
+            statements.put("extends", " " + base.text());
+        }
+        int parameters = 0;
+        for (Member member : members) {
+            Map.Entry<String, String> statement = text.of(member);
+            statements.put(
+                    statement.getKey(),
+                    member instanceof Member.Parameter ? " at position " + ++parameters : statement.getValue());
+        }
+        return statements;
     }
 
     private static String describe(Declaration.Switch change, MemberText text) {

@@ -2,12 +2,15 @@ package org.reachline.model.language.text;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.primitives.Ints;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
 import org.reachline.model.language.syntax.Arithmetic;
@@ -15,6 +18,7 @@ import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Numeral;
 import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.PropertyExpression;
 import org.reachline.model.language.syntax.Reference;
@@ -27,17 +31,23 @@ final class MemberText {
     private final Constants constants;
     private final Map<String, String> renames;
     private final Function<Reference, String> paths;
+    private final @Nullable ClockUnit unit;
     private final Set<String> parameters = new HashSet<>();
     private final Set<String> places = new HashSet<>();
 
     /** Writes each of the block's own names that is a key of {@code renames} as its value. */
     MemberText(List<Member> block, Constants constants, Map<String, String> renames) {
-        this(block, constants, renames, Reference::text);
+        this(block, constants, renames, Reference::text, null);
     }
 
-    /** Also has {@code paths} write each path into an instance. */
+    /** Also has {@code paths} write each path into an instance. With a unit, times are written as times. */
     MemberText(
-            List<Member> block, Constants constants, Map<String, String> renames, Function<Reference, String> paths) {
+            List<Member> block,
+            Constants constants,
+            Map<String, String> renames,
+            Function<Reference, String> paths,
+            @Nullable ClockUnit unit) {
+        this.unit = unit;
         this.paths = paths;
         this.constants = constants;
         this.renames = renames;
@@ -73,7 +83,7 @@ final class MemberText {
                                 + unless(
                                         "()",
                                         instance.arguments().stream()
-                                                .map(this::number)
+                                                .map(this::quantity)
                                                 .collect(joining(", ", "(", ")"))));
             case Member.Invariant invariant ->
                 Map.entry("invariant " + invariant.name().text(), " : " + formula(invariant.formula()));
@@ -83,7 +93,7 @@ final class MemberText {
                 Map.entry((line.rare() ? "rare " : "fair ") + path(line.transition()), "");
             case Member.PropertyRemoval(Name property) -> Map.entry("remove property " + property.text(), "");
             case Member.Assignment(Name constant, Operand value) ->
-                Map.entry("set " + constant.text(), " = " + number(value));
+                Map.entry("set " + constant.text(), " = " + quantity(value));
             case Member.MayNeverFire(Name transition) -> Map.entry("allow never_fires for " + local(transition), "");
             case Member.Connection connection -> Map.entry("connect " + connection.text(), "");
             case Member.Disconnection(Member.Connection connection) -> Map.entry("disconnect " + connection.text(), "");
@@ -109,8 +119,8 @@ final class MemberText {
         Operand least = property.least();
         Operand limit = property.limit();
         return formulas(property)
-                + (least == null ? "" : " after " + number(least))
-                + (limit == null ? "" : " within " + number(limit));
+                + (least == null ? "" : " after " + time(least))
+                + (limit == null ? "" : " within " + time(limit));
     }
 
     /** Writes a property without its bounds. */
@@ -149,10 +159,10 @@ final class MemberText {
     }
 
     private String arc(Member.Arc arc) {
-        String latest = arc.latest() == null ? "inf" : number(arc.latest());
+        String latest = arc.latest() == null ? "inf" : time(arc.latest());
         return unless("1 * ", number(arc.weight()) + " * ")
                 + local(arc.place())
-                + unless("[0, inf]", "[" + number(arc.earliest()) + ", " + latest + "]");
+                + unless("[0, inf]", "[" + time(arc.earliest()) + ", " + latest + "]");
     }
 
     String condition(Member.Condition condition) {
@@ -192,6 +202,21 @@ final class MemberText {
                 : unevaluated(number);
     }
 
+    /** Writes a number that may be a time or a count. */
+    String quantity(Operand number) {
+        boolean isTime = unit != null
+                && number.terms().allMatch(this::isKnown)
+                && UnitChecker.dimension(number, constants::dimension) == Numeral.Dimension.TIME;
+        return isTime ? time(number) : number(number);
+    }
+
+    /** Writes a number that is a time. Zero needs no unit. */
+    String time(Operand number) {
+        String text = number(number);
+        Integer units = Ints.tryParse(text);
+        return units == null || units == 0 ? text : ClockUnit.format(units, unit);
+    }
+
     /** A part of a sum may be out of range on its own, so it is not worked out. */
     private String unevaluated(Operand number) {
         if (number instanceof Arithmetic(Operand first, List<Arithmetic.Operation> rest)) {
@@ -199,7 +224,7 @@ final class MemberText {
                     .map(operation -> sign(operation.operator()) + unevaluated(operation.operand()))
                     .collect(joining("", "(" + unevaluated(first), ")"));
         }
-        return isKnown(number) ? number(number) : path((Reference) number);
+        return isKnown(number) ? quantity(number) : path((Reference) number);
     }
 
     private boolean isKnown(Operand term) {

@@ -90,7 +90,9 @@ final class NumberChecker {
         int latest = arc.latest() == null ? Arithmetic.UNKNOWN : use.value(arc.latest());
         if (latest != Arithmetic.UNKNOWN && earliest > latest) {
             throw new ModelException(
-                    arc.earliest().location(), "the interval [%s, %s] ends before it starts".formatted(ClockUnit.format(earliest, unit), ClockUnit.format(latest, unit)));
+                    arc.earliest().location(),
+                    "the interval [%s, %s] ends before it starts"
+                            .formatted(ClockUnit.format(earliest, unit), ClockUnit.format(latest, unit)));
         }
     }
 

@@ -24,9 +24,53 @@ That entry's promises are still judged as it says. This one has the new promises
 - **A serial number** is a place that nothing touches. Without it the store answers each repetition at once, and every further model would cost a local count.
 - **The second build is a copy with one more file in its jar,** unless a real one is named. Nodes then treat it as other code, but it cannot show a changed format.
 
-## Runs
+## Full runs
 
-All ran on three cores of a busy machine, with the small workload of seed 701. The first three had six nodes, and the others four. The full size has not been run.
+A further model, which had written neither the product nor the audit, made these. They had eight nodes and the full workload of seed 7101, which took 9 minutes to prepare.
+Other work kept the machine at a load of 60 to 145 on 30 cores. Each run includes an upgrade of all nodes from a marked copy.
+
+| Seed | Product | Faults in the three phases | Requests | Jobs (complete, decided) | Jobs that resumed or were mended | Long searches that did | Verdicts shown early | Traces | Breaches | Minutes |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 7101 | 011166c8 | 60, 45 and 60, of all 30 kinds | 43,455 | 1,247 (669, 11) | 55 | 17 of 60 | 799 | 3,978 | 0 | 48 |
+| 7102 | 70085b84 | 20, 0 and 0: kills, pauses, cut links and `TERM_COMPOSER` | 2,907 | 52 (48, 4) | 9 | 9 of 36 | 389 | 196 | 0 | 8 |
+
+In 7101 each kind came four to six times, and `KILL_IN_RESIZE` 16 times. The other jobs were cancelled (456), unbounded (82), invalid (18) or stopped at a finding (11).
+Searches went on from a checkpoint 166 times, and 78 of those starts were held to the last one. The others had reuse, or followed damage that may have hit both copies. Thirteen searches were mended, in eight jobs, three of them of zones.
+The 55 jobs are counted from the logs. In 27 the result itself shows resumed states, 7 of them of zones. All six lost members were replaced, and all four drains ended. The median recovery took 8 s, and the slowest 45 s, of which 25 s went by until the last member listened.
+The oracle or the reference agreed on 172 random models, 6 revisions, 6 exports and 3,686 traces. The traces of the large and the long models went only through `replay`, which confirmed just the steps of 13.
+
+**What they did not test.** No decided result had an `at_most`, so the rule on bounds has met only made-up records here.
+A composition went on from a partial count only in 7102, twice, and both times after `TERM`. The second build never had another format.
+
+**What they found,** both by reading the record and not by a rule:
+
+- **A composition that was lost before its first save saved no sooner the next time.** One began anew after lives of 14 and 13 s of work, since the 5 s of the manual held only once there was a save. That is [mended](saving-a-composition.md#a-lean-save), and has a test of the schedule alone.
+  The scheduler must know of the lost attempt. I infer that a new leader does not, so after a power cut the first save may still take 15 s.
+- **After a fault, a job's progress can lack `verdicts` for a while** (13 of the 45 jobs that had shown some, in 7101). The numbers never fell, and each result had all that had been shown. The promise speaks of the result, so this is no breach.
+
+### A second reading of the rules
+
+Each of these would have passed. The record of 7101 was judged again under the stricter rules, and 7102 ran with them. Neither has a breach.
+
+| What passed | Now |
+|---|---|
+| A decided result without a finding of one configuration, if that requirement was undecided in *another* | It must be undecided there, or for the whole model. |
+| An `at_most` for a time that has no bound | A breach |
+| A finding of a decided result without a counterexample, which then was never replayed | A breach, if the count has one |
+| A wrong `deadlock` of the whole model in a decided result, or an open one that is not listed as undecided | Breaches |
+| Any failure, missing count or missing verdict of a job that merely had a time limit | The limit must have passed, and a failure must name it. |
+| A job that `--fail-fast` stopped, though the model has no finding. On a large model `replay` confirms only the steps. | A breach |
+| Any wrong early verdict, if the count left anything at all undecided | Judged always |
+| Early verdicts that were taken back, past the hundred that have names | Their numbers must not fall. |
+| A shown verdict that a result lacks, under `judge`, as on separate machines | That step has the rule too. |
+| A list of jobs with another status than the result | A breach |
+
+These promises still have no rule here: that writes are synced; what a fault costs, and so that a search *is* mended or a composition saved; that a node never exits unasked (none did); the loss of most members' disks, with `catalog recover`, backups and merges of two catalogs;
+retention; fair shares and refusals under overload; hanging disks, full heaps and limits on threads; `--against`; and that zones agree with other methods, since the local answers use them too.
+
+## Small runs
+
+All ran on three cores of a busy machine, with the small workload of seed 701. The first three had six nodes, and the others four.
 
 | Seed | Product | Faults | Requests | Jobs that ended with verdicts | Long searches that resumed or were mended | Verdicts shown early | Traces |
 |---|---|---|---|---|---|---|---|

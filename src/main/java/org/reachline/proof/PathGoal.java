@@ -89,9 +89,12 @@ final class PathGoal {
 
     /** Returns those of some modes in which an open question lacks it. */
     synchronized List<Integer> wantedAmong(List<Integer> modes) {
+        BitSet among = new BitSet();
+        modes.forEach(among::set);
         BitSet wanted = new BitSet();
         needs.forEach((question, own) -> {
-            if (board.isOpen(question)) {
+            // Asking the board takes time for each mode of the model, so the questions of other modes are skipped first.
+            if (own.stream().anyMatch(among::get) && board.isOpen(question)) {
                 own.stream().filter(mode -> !isSettled(mode)).forEach(wanted::set);
             }
         });

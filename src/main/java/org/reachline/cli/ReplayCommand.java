@@ -154,6 +154,7 @@ final class ReplayCommand implements Callable<Integer> {
     private int replay(Sources sources, TraceInput file) throws IOException {
         ParsedModel parsed = ModelReader.parse(file.query() == null ? sources : sources.withQuery(file.query()));
         Model model = parsed.model();
+        file.requireUnitOf(model);
         InstanceFilter filter = InstanceFilter.of(model, instances);
         TimingChart chart = new TimingChart(model, filter);
         Consumer<Step> printer = step -> show(model, step, filter, file.trace().size());

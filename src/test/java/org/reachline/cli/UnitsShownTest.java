@@ -59,6 +59,19 @@ final class UnitsShownTest {
     }
 
     @Test
+    void aTraceIsNotReadInAnotherUnit() throws IOException {
+        Path trace = folder.resolve("run.json");
+        Path save = Files.writeString(folder.resolve("save"), "walk\nsave " + trace);
+        Path load = Files.writeString(folder.resolve("load"), "load " + trace);
+        CommandRun.of("simulate", model, "--script", save).expect(0);
+        Files.writeString(model, Files.readString(model).replace("unit 10ms", "unit 1ms"));
+
+        String cause = "the trace is of a model with the unit 10ms, but this model's unit is 1ms";
+        assertThat(CommandRun.of("replay", model, trace).expect(2).err()).contains(cause);
+        assertThat(CommandRun.of("simulate", model, "--script", load).expect(2).err()).contains(cause);
+    }
+
+    @Test
     void jsonHasWholeUnitsAndNamesTheUnit() {
         assertThat(run("check", model, "--json").expect(1).out())
                 .contains("\"value\":120", "\"wait\":30", "\"unit\":\"10ms\"");

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.SavedRun;
+import org.reachline.model.ClockUnit;
+import org.reachline.model.Model;
 import org.reachline.model.Property;
 
 /**
@@ -19,19 +21,21 @@ import org.reachline.model.Property;
  * @param configuration where the trace ends; null only if it is left out
  * @param claim is null for a {@link SavedRun}
  * @param query the formula, if the file is the answer to a query
+ * @param unit what a wait of 1 stands for, if the trace's model states that
  */
 public record TraceInput(
         List<Counterexample.Entry> trace,
         @Nullable String configuration,
         @Nullable Counterexample claim,
-        @Nullable String query) {
+        @Nullable String query,
+        @Nullable ClockUnit unit) {
     private static final int LIMIT_MEBIBYTES = 256;
 
     /** The fields that tell the kinds of file apart. */
     record Head(@Nullable String kind, @Nullable String formula) {}
 
     public static TraceInput of(Counterexample claim) {
-        return new TraceInput(claim.trace(), claim.configuration(), claim, null);
+        return new TraceInput(claim.trace(), claim.configuration(), claim, null, claim.unit());
     }
 
     /** Throws {@link IllegalArgumentException} if the file is no trace. */
@@ -55,13 +59,22 @@ public record TraceInput(
         }
     }
 
+    /** Throws {@link IllegalArgumentException} if the waits would mean other times in a model. */
+    public void requireUnitOf(Model model) {
+        checkArgument(
+                unit == null || model.unit() == null || unit.equals(model.unit()),
+                "the trace is of a model with the unit %s, but this model's unit is %s",
+                unit,
+                model.unit());
+    }
+
     private static TraceInput decode(byte[] json, Head head) {
         if (SavedRun.KIND.equals(head.kind())) {
             SavedRun run = Json.read(json, SavedRun.class);
-            return new TraceInput(run.trace(), run.configuration(), null, null);
+            return new TraceInput(run.trace(), run.configuration(), null, null, run.unit());
         }
         Counterexample claim = Json.read(json, Counterexample.class);
         boolean answersQuery = claim.concernsOwnProperty() && Property.QUERY.equals(claim.property());
-        return new TraceInput(claim.trace(), claim.configuration(), claim, answersQuery ? head.formula() : null);
+        return new TraceInput(claim.trace(), claim.configuration(), claim, answersQuery ? head.formula() : null, claim.unit());
     }
 }

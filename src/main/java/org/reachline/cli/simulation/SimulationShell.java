@@ -117,8 +117,9 @@ final class SimulationShell {
     }
 
     private void load(Path file) throws IOException {
-        Playback.End end =
-                new Playback(run.model()).follow(TraceInput.read(file).trace(), _ -> {});
+        TraceInput input = TraceInput.read(file);
+        input.requireUnitOf(run.model());
+        Playback.End end = new Playback(run.model()).follow(input.trace(), _ -> {});
         checkArgument(end.fault() == null, "%s is no run of this model: %s", file, end.fault());
         run.replaceBy(end.moves());
         view.state(List.of());

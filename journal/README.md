@@ -209,4 +209,5 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [The long runs](long-runs.md)
 - [The checks of 0.5.0, and the wrong answer that they found](checks-of-0.5.0.md)
 - [Timing 0.5.0, and two faults that only real machines showed](timing-0.5.0.md)
+- [Timing the features of 0.7.0 as a new user](timing-0.7.0.md)
 - [What the fixes for correctness cost in time](what-the-fixes-cost.md)

@@ -93,7 +93,8 @@ final class PathGoal {
         modes.forEach(among::set);
         BitSet wanted = new BitSet();
         needs.forEach((question, own) -> {
-            // Asking the board takes time for each mode of the model, so the questions of other modes are skipped first.
+            // Asking the board takes time for each mode of the model, so the questions of other modes are skipped
+            // first.
             if (own.stream().anyMatch(among::get) && board.isOpen(question)) {
                 own.stream().filter(mode -> !isSettled(mode)).forEach(wanted::set);
             }

@@ -68,7 +68,8 @@ final class UnitsShownTest {
 
         String cause = "the trace is of a model with the unit 10ms, but this model's unit is 1ms";
         assertThat(CommandRun.of("replay", model, trace).expect(2).err()).contains(cause);
-        assertThat(CommandRun.of("simulate", model, "--script", load).expect(2).err()).contains(cause);
+        assertThat(CommandRun.of("simulate", model, "--script", load).expect(2).err())
+                .contains(cause);
     }
 
     @Test

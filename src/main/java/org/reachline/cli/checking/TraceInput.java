@@ -75,6 +75,7 @@ public record TraceInput(
         }
         Counterexample claim = Json.read(json, Counterexample.class);
         boolean answersQuery = claim.concernsOwnProperty() && Property.QUERY.equals(claim.property());
-        return new TraceInput(claim.trace(), claim.configuration(), claim, answersQuery ? head.formula() : null, claim.unit());
+        return new TraceInput(
+                claim.trace(), claim.configuration(), claim, answersQuery ? head.formula() : null, claim.unit());
     }
 }

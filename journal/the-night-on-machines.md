@@ -145,7 +145,10 @@ Every result that ended is complete with nothing undecided, but for two revision
 - **Lines, 35** had answered all but two controllers after 96 s. Their searches are narrow, and waited for 89% of their time at the end. Their compositions were further, with 2.2e9 and 2.7e9 states after about 130 processor seconds on one core.
   One of these searches lost a node, and **had no attempt for 61 s while 370 nodes idled,** until another node was lost. See below.
 
-Nine of these results, from the first and the last night, were computed again by 0.6.0 on one machine. All counts, verdicts and values are equal.
+Ten of these results, with each night's yesterday, were computed again by 0.6.0 on one machine. All counts, verdicts and values are equal.
+
+**One of them is slower than under 0.6.0.** On three threads of an overloaded machine, yesterday of `lines`, 34 took 0.6.0 357 and 382 processor seconds. This build took 543, and was stopped at 698 in its second run.
+In most of ten samples of a third run, walks or proofs had one thread, a composition one, and the search only the last. That is not mended, and I do not know how much of the slower night it explains.
 
 ### A search on idle nodes never came back from a loss
 

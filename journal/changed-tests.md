@@ -244,7 +244,7 @@ Four more are excused as before: `stress-K9`, `stress-K17`, `operator-rerun-leav
 |---|---|---|
 | `one-token-wide-net-is-slow` | 13 s for 10 | 8 s. In three turns it took 19 to 20 processor seconds, and 0.6.0 took 18 to 19. |
 | `stress-K16` | 80 s for 65, its own restarts included | 60 s. The node's log had the job ending after 31.3 s of its 30. |
-| `disk-failed-fsync-loses-catalog` | One result of 20 was not served as before, after the reboot | **Not explained.** 40 repeats passed, and served 11 to 20 s after the reboot. That run took 100 s for their 49 to 77, which fits a start that overran the script's 45 s: it then asks each job only once. The script keeps no logs. |
+| `disk-failed-fsync-loses-catalog` | One result of 20 was not served as before, after the reboot | **Not explained.** 41 repeats passed. The 36 that were timed served 11 to 20 s after the reboot. That run took 100 s for their 49 to 77, which fits a start that overran the script's 45 s: it then asks each job only once. The script keeps no logs. |
 
 ## The shield, shown verdicts and the owners' logs
 
@@ -259,3 +259,6 @@ A model that wrote none of these changes compared them with f9bb9e5d.
 | `SenderLogTest` | Stricter. The old test draws the same faults from the same seeds, and its owners forget what real ones do. Two tests are new. Merged periods only add batches and changed markings, and an owner that does not know a checkpoint fires all steps again, so no state can be missed. |
 | `ShieldedMembersTest`, with several jobs | It only gained cases. |
 | `ShownVerdictsTest` | New. It lacked a [driver that goes on after its successor began](shown-verdicts.md), which lost a verdict. |
+
+Later, at 4a1cbea4 and 50e6b7b2, 212 of those that had passed ran again, with the last two of these. One showed: `explore-second-turn-to-words-loses-verdict` met its limit of 70 s.
+Side by side under load, its largest model took 71 and 79 processor seconds, against 71 and 97 at 011166c8, and 61 and 66 under 0.6.0. Every count was right.

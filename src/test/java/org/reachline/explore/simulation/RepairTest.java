@@ -374,6 +374,31 @@ class RepairTest {
         assertThat(loadedShards).anyMatch(shards -> shards > 0 && shards < ShardMap.SHARDS / 3);
     }
 
+    /** No checkpoint follows the one that is restored, so the move lies between that and the fault. */
+    @Test
+    void shardsThatHaveMovedSinceTheCheckpointAreLoadedInARollback() {
+        List<Integer> loadedShards = new ArrayList<>();
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+            Search search = new Search(Kind.HINTED, seed, Duration.ofDays(1), MORE_COUNTERS);
+            search.runToPart(0.3);
+            search.attempt.suspend();
+            search.runUntil(() -> false);
+            // This space does not force a new shard function at each move.
+            search.world.space = new SmallSpace(search.world.space.real(), 4, 0, false, (_, _) -> Optional.empty());
+            search.attempt = search.world.startCalmly(search.group.subList(0, 4), List.of());
+            search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.SEARCHING);
+            search.world.coverage.reached.clear();
+            search.attempt.resize(search.group.stream().map(peer -> new Assignment.Member(peer, 1)).toList());
+            if (search.runUntil(() -> search.world.coverage.reached.contains(Coverage.Feature.GREW)) && search.runFor(1_000)) {
+                search.group.remove(1);
+                search.goOn();
+            }
+            search.finish();
+            loadedShards.addAll(search.world.coverage.rolledBack.values());
+        }
+        assertThat(loadedShards).anyMatch(shards -> shards > ShardMap.SHARDS / 4);
+    }
+
     /** Its checkpoints share the logs of the attempts before, which the deletion of garbage must spare. */
     @Test
     void aCheckpointThatWasSavedAfterRollbacksCanBeLoadedWhole() {

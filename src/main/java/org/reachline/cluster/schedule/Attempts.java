@@ -292,7 +292,7 @@ final class Attempts {
             stop(attempt, how);
             return;
         }
-        attempt.run.keepTables(attempt.progress.states());
+        attempt.run.keepTables(attempt);
         release(attempt, attempt.seats(), LeaderOrder.InterruptAttempt::new, how);
     }
 

@@ -43,8 +43,8 @@ final class Placement {
         group.forEach(seat -> threads.put(seat.host(), seat.threads()));
         int missing = cores - AttemptSeat.coresOf(group);
         long bytesEach = run.history.progress().memoryBytes() / cores;
-        ToIntFunction<WorkerHost> room = host ->
-                threads.containsKey(host) || run.hasTablesOn(host) ? host.freeCores() : host.freeCoresWith(bytesEach);
+        ToIntFunction<WorkerHost> room = host -> threads.containsKey(host) || run.hasTablesOn(host)
+? Math.max(host.freeCores(), run.sharedHostsWithTables().contains(host) ? 1 : 0) : host.freeCoresWith(bytesEach);
         List<WorkerHost> free =
                 usable.stream().filter(host -> room.applyAsInt(host) > 0).toList();
         List<WorkerHost> candidates = new ArrayList<>(preferredBy(run, free));
@@ -142,7 +142,7 @@ final class Placement {
                     .thenComparing(BEST_FIRST));
         } else {
             Set<WorkerHost> former = new HashSet<>(run.formerHosts);
-            ordered.sort(Comparator.<WorkerHost, Boolean>comparing(host -> !former.contains(host))
+            ordered.sort(Comparator.<WorkerHost, Boolean>comparing(host -> !former.contains(host) && !run.mayHaveLeftTablesOn(host))
                     .thenComparing(BEST_FIRST));
         }
         return ordered;

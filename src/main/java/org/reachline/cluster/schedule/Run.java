@@ -63,6 +63,9 @@ final class Run {
     /** Whether those nodes were told to keep the tables of that attempt, and no further one has begun. */
     private boolean keepsTables;
 
+    /** Those of them that had more work than cores at the time. */
+    private List<WorkerHost> sharedHosts = List.of();
+
     private final FurthestFault furthestFault = new FurthestFault();
 
     private boolean needsMembers;
@@ -118,10 +121,11 @@ final class Run {
         return broken != null && broken.hosts().contains(host) && nowMillis - broken.atMillis() < EXPLAINING_MILLIS;
     }
 
-    /** Its attempt is ending with so many states, and the members keep their tables. */
-    void keepTables(long states) {
+    /** Its attempt is ending, and the members keep their tables. */
+    void keepTables(Attempt ending) {
         keepsTables = true;
-        furthestFault.note(states);
+        sharedHosts = ending.hosts().stream().filter(host -> host.heldCores > host.cores()).toList();
+        furthestFault.note(ending.progress.states());
     }
 
     /**
@@ -139,6 +143,16 @@ final class Run {
     boolean hasTablesOn(WorkerHost host) {
         return keepsTables
                 && formerHosts.stream().anyMatch(former -> former.peer().equals(host.peer()));
+    }
+
+    /** Whether it is an earlier leader's search, and may have left the memory that a node holds for no attempt. */
+    boolean mayHaveLeftTablesOn(WorkerHost host) {
+        return retries.any() && formerHosts.isEmpty() && attempt == null && host.attempts.isEmpty() && host.vitals.usedMemoryBytes() > 0;
+    }
+
+    /** Returns the nodes with its tables whose cores it was sharing. To share them again costs less than to lose those. */
+    List<WorkerHost> sharedHostsWithTables() {
+        return keepsTables ? sharedHosts : List.of();
     }
 
     /** Its next attempt is about to begin on some seats, so the tables on other nodes are of no use. Returns whether any were kept. */

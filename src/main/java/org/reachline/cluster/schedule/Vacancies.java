@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,8 @@ final class Vacancies {
      */
     List<AttemptSeat> seatsFor(Run run, int cores, int leastCores) {
         free.removeIf(host -> host.freeCores() == 0);
-        List<AttemptSeat> seats = Placement.grown(run, List.of(), cores, free);
+        List<WorkerHost> shared = run.sharedHostsWithTables().stream().filter(host -> host.freeCores() == 0 && hosts.contains(host)).toList();
+        List<AttemptSeat> seats = Placement.grown(run, List.of(), cores, shared.isEmpty() ? free : Stream.concat(free.stream(), shared.stream()).toList());
         if (leastCores > 1
                 && AttemptSeat.coresOf(seats)
                         < Math.min(

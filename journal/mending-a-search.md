@@ -346,7 +346,7 @@ The 2% only stood for the noise of the reports. So the margin is now a second of
 
 **The wait of 15 s, and the groups of four.** Nobody told a paused node that its attempt was over. After it woke, its worker kept its tables until the coordinator had been silent for 60 s.
 The scheduler saw that memory as used, so at the next fault it left the node out. If the search needed five nodes' memory, it waited for the killed one. The leader now keeps the order to drop those tables until the node is back.
-I found this by reading, and the simulation shows it; the logs of those runs were gone. Groups of four have two further causes, which are meant: the deciders hold a node for 10 s after each change of driver, and a node that was lost twice in a row is left out for a minute.
+I found this by reading, and the simulation shows it; the logs of those runs were gone. Groups of four have two further causes, which are meant: the deciders hold a node for 10 s after each change of driver, and a node that was lost twice in a row is left out for a minute. The machines showed [two more](#the-loop-and-kanban-on-machines).
 
 **A pause still takes 8 s to notice.** Giving up after 3 s would save 5 s of each pause, and would turn every long collection of a full heap into a repair of 7 to 13 s. From outside the two look the same, so it was not changed.
 
@@ -376,3 +376,31 @@ If a file then turns out to be unreadable, the tables are of no more use, and th
 
 The question for six separate machines: do the loop on diagrams and Kanban 10 now end under a fault every 30 s, and in how many times their calm time?
 Local nodes shared 30 cores under a load of over 100, and one page cache, which holds every log that a rollback reads. A machine of 4 GB cannot hold its tables and its logs.
+
+Each figure is one run, with the same seeded faults. Every finished count was that of the calm run. The first visit ran Kanban, and the second the loop, for 23 minutes in all.
+
+| Seconds | Calm | Under faults | Ratio; the aim is 1.5 |
+|---|---|---|---|
+| The loop by the default method | 20, its first run on zones there | 16, with a kill after 12 s | Under 1 |
+| The loop on diagrams, on machines | 260 on other machines; earlier ones took 203 to 436 | **702**, with 23 faults | About 2.7 |
+| The same on local nodes | Not run | 381, with 12 faults, under a load of 50 to 80. Under a load over 100 it had 91% when I stopped it at 800 s. | |
+| Kanban 10 on local nodes, before the rollback | 72, under a load of about 40 | No further than 38% | |
+| With the rollback | | **206**, with 6 faults, under a load over 100 | 2.9 |
+| With the rollback, on machines | 142 | 53% when I stopped it at 238 s | It may not end |
+
+**The loop ends.** It was never confined, and no attempt waited longer than an election. The gains of the two mends were not measured apart.
+Its limit is the last 7% of the states, which took 310 s. Repairs then took 6 to 15 s, and seven of those eleven faults were pauses, which cost 8 s more. With a checkpoint on top, a few seconds of each 30 are left for the search.
+
+Two of its attempts left out a survivor, and so lost a second owner's tables. Both causes are mended with a test, but were not run on machines again.
+
+| Cause | Mend |
+|---|---|
+| The deciders shared that node's core, so it did not count as free. | A search may share again the cores that it was sharing at the fault. |
+| The leader and the coordinator were lost together. The new leader knew no group, and preferred the emptiest nodes. | It prefers the nodes that hold memory for no attempt. |
+
+**Kanban's limit is the link.** A rollback took 8 to 24 s there. One node holds the only copy of the lost log, at 9 bytes a state, and a one-core machine sent about 5e6 states a second.
+The new owners then log those states again, and the next checkpoint must copy them. One attempt searched for 40 s and committed only its first checkpoint. By those rates a rollback outlasts the 30 s before the search ends.
+Samples of the logs shrink only to 0.75 of their size, or to 0.5 with their bytes regrouped, so compressing them was not built. Copies that are spread over all nodes would load faster, but any two losses would then cost the checkpoint.
+The closer checkpoints after a rollback came after the local run, and their gain was not measured alone.
+
+The tests of the rollback gave no wrong count on 80 further seeds. Of four mistakes that I built in, they missed one, an owner that claims shards which it has given away. It has a test now.

@@ -44,7 +44,8 @@ final class Placement {
         int missing = cores - AttemptSeat.coresOf(group);
         long bytesEach = run.history.progress().memoryBytes() / cores;
         ToIntFunction<WorkerHost> room = host -> threads.containsKey(host) || run.hasTablesOn(host)
-? Math.max(host.freeCores(), run.sharedHostsWithTables().contains(host) ? 1 : 0) : host.freeCoresWith(bytesEach);
+                ? Math.max(host.freeCores(), run.sharedHostsWithTables().contains(host) ? 1 : 0)
+                : host.freeCoresWith(bytesEach);
         List<WorkerHost> free =
                 usable.stream().filter(host -> room.applyAsInt(host) > 0).toList();
         List<WorkerHost> candidates = new ArrayList<>(preferredBy(run, free));
@@ -142,7 +143,8 @@ final class Placement {
                     .thenComparing(BEST_FIRST));
         } else {
             Set<WorkerHost> former = new HashSet<>(run.formerHosts);
-            ordered.sort(Comparator.<WorkerHost, Boolean>comparing(host -> !former.contains(host) && !run.mayHaveLeftTablesOn(host))
+            ordered.sort(Comparator.<WorkerHost, Boolean>comparing(
+                            host -> !former.contains(host) && !run.mayHaveLeftTablesOn(host))
                     .thenComparing(BEST_FIRST));
         }
         return ordered;

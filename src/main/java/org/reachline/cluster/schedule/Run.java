@@ -124,7 +124,9 @@ final class Run {
     /** Its attempt is ending, and the members keep their tables. */
     void keepTables(Attempt ending) {
         keepsTables = true;
-        sharedHosts = ending.hosts().stream().filter(host -> host.heldCores > host.cores()).toList();
+        sharedHosts = ending.hosts().stream()
+                .filter(host -> host.heldCores > host.cores())
+                .toList();
         furthestFault.note(ending.progress.states());
     }
 
@@ -147,7 +149,11 @@ final class Run {
 
     /** Whether it is an earlier leader's search, and may have left the memory that a node holds for no attempt. */
     boolean mayHaveLeftTablesOn(WorkerHost host) {
-        return retries.any() && formerHosts.isEmpty() && attempt == null && host.attempts.isEmpty() && host.vitals.usedMemoryBytes() > 0;
+        return retries.any()
+                && formerHosts.isEmpty()
+                && attempt == null
+                && host.attempts.isEmpty()
+                && host.vitals.usedMemoryBytes() > 0;
     }
 
     /** Returns the nodes with its tables whose cores it was sharing. To share them again costs less than to lose those. */

@@ -45,8 +45,16 @@ final class Vacancies {
      */
     List<AttemptSeat> seatsFor(Run run, int cores, int leastCores) {
         free.removeIf(host -> host.freeCores() == 0);
-        List<WorkerHost> shared = run.sharedHostsWithTables().stream().filter(host -> host.freeCores() == 0 && hosts.contains(host)).toList();
-        List<AttemptSeat> seats = Placement.grown(run, List.of(), cores, shared.isEmpty() ? free : Stream.concat(free.stream(), shared.stream()).toList());
+        List<WorkerHost> shared = run.sharedHostsWithTables().stream()
+                .filter(host -> host.freeCores() == 0 && hosts.contains(host))
+                .toList();
+        List<AttemptSeat> seats = Placement.grown(
+                run,
+                List.of(),
+                cores,
+                shared.isEmpty()
+                        ? free
+                        : Stream.concat(free.stream(), shared.stream()).toList());
         if (leastCores > 1
                 && AttemptSeat.coresOf(seats)
                         < Math.min(

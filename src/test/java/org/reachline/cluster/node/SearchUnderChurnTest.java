@@ -94,14 +94,21 @@ class SearchUnderChurnTest {
     @Test
     void aSurvivorWhoseCoreIsSharedKeepsItsPlace() {
         submit(SimulatedTask.search(0, 1e5, 1_000).withBytesPerState(10));
-        assertThat(cluster.time.runUntil(() -> attempt().progress().memoryBytes() > 2.5 * lastOwner().memoryBytes(), 600_000)).isTrue();
+        assertThat(cluster.time.runUntil(
+                        () -> attempt().progress().memoryBytes()
+                                > 2.5 * lastOwner().memoryBytes(),
+                        600_000))
+                .isTrue();
         cluster.keptStates = states -> states;
         SimulatedNode restarted = cluster.nodes.getLast();
         restarted.kill();
         cluster.time.pass(10_000);
         cluster.keptStates = null;
         SimulatedAttempt search = attempt();
-        cluster.submit("bob", WITHOUT_CHECKPOINTS, List.of(SimulatedTask.composition(1, 30).expecting(new Estimate(500, 1))));
+        cluster.submit(
+                "bob",
+                WITHOUT_CHECKPOINTS,
+                List.of(SimulatedTask.composition(1, 30).expecting(new Estimate(500, 1))));
         cluster.time.pass(3_000);
         restarted.restart();
         cluster.time.pass(1_500);
@@ -109,27 +116,42 @@ class SearchUnderChurnTest {
         Peer shared = attempt().seats.getFirst().peer();
         assertThat(search.seats).anyMatch(member -> member.peer().equals(shared));
 
-        cluster.nodes.subList(1, 5).stream().filter(node -> !node.peer.equals(shared) && node.drives == 0).findFirst().orElseThrow().kill();
+        cluster.nodes.subList(1, 5).stream()
+                .filter(node -> !node.peer.equals(shared) && node.drives == 0)
+                .findFirst()
+                .orElseThrow()
+                .kill();
         cluster.time.pass(1_000);
 
         assertThat(attempt().task).isEqualTo(search.task);
-        assertThat(attempt().spec.members()).as("the next group").anyMatch(member -> member.peer().equals(shared));
+        assertThat(attempt().spec.members())
+                .as("the next group")
+                .anyMatch(member -> member.peer().equals(shared));
     }
 
     /** The leader is lost together with the coordinator, so no node reports the group. */
     @Test
     void aNewLeaderResumesASearchOnTheNodesThatHoldItsTables() {
-        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 1e5, 3).forecast(1)));
+        cluster.submit(
+                "ann",
+                CheckOptions.DEFAULT,
+                List.of(SimulatedTask.search(0, 1e5, 3).forecast(1)));
         cluster.time.pass(30_000);
         SimulatedAttempt first = attempt();
-        List<SimulatedNode> survivors = first.seats.stream().skip(1).map(member -> cluster.node(member.peer())).toList();
+        List<SimulatedNode> survivors = first.seats.stream()
+                .skip(1)
+                .map(member -> cluster.node(member.peer()))
+                .toList();
         survivors.forEach(node -> node.leftTableBytes.put(first.spec.number(), node.memoryBytes() * 2 / 3));
         cluster.node(first.seats.getFirst().peer()).kill();
         cluster.node(cluster.catalog.leader()).kill();
 
         assertThat(cluster.time.runUntil(() -> attempt() != first, 30_000)).isTrue();
 
-        assertThat(attempt().spec.members()).extracting(Assignment.Member::peer).as("the next group").containsAll(survivors.stream().map(node -> node.peer).toList());
+        assertThat(attempt().spec.members())
+                .extracting(Assignment.Member::peer)
+                .as("the next group")
+                .containsAll(survivors.stream().map(node -> node.peer).toList());
     }
 
     private void submit(SimulatedTask task) {

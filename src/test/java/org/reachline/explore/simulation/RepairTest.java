@@ -388,8 +388,11 @@ class RepairTest {
             search.attempt = search.world.startCalmly(search.group.subList(0, 4), List.of());
             search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.SEARCHING);
             search.world.coverage.reached.clear();
-            search.attempt.resize(search.group.stream().map(peer -> new Assignment.Member(peer, 1)).toList());
-            if (search.runUntil(() -> search.world.coverage.reached.contains(Coverage.Feature.GREW)) && search.runFor(1_000)) {
+            search.attempt.resize(search.group.stream()
+                    .map(peer -> new Assignment.Member(peer, 1))
+                    .toList());
+            if (search.runUntil(() -> search.world.coverage.reached.contains(Coverage.Feature.GREW))
+                    && search.runFor(1_000)) {
                 search.group.remove(1);
                 search.goOn();
             }

@@ -1,6 +1,7 @@
 package org.reachline.cluster.policy;
 
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
 import java.util.Optional;
 import org.reachline.check.plan.Forecast;
 
@@ -151,7 +152,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, long maxStates, Optional<F
         if (searched < startMillis() || !leads(standing)) {
             return true;
         }
-        boolean sure = standing.composed().allKnown() || millis < headStartMillis();
+        boolean sure = standing.composed().allKnown() || millis < headStartMillis(standing);
         double shareMillis = (sure ? SURE_SEARCH_SHARE : SEARCH_SHARE) * millis;
         return inTurn
                 ? searched < Math.max(shareMillis, standing.searchedStates() == 0 ? (double) TELLING_SEARCH_MILLIS : 0)
@@ -177,8 +178,8 @@ record MethodPolicy(boolean timed, boolean hasClaims, long maxStates, Optional<F
     /** Whether a search on many cores promises to end before the composition that is under way. */
     boolean groupMayWin(RaceStanding standing, int cores) {
         long millis = standing.composed().millis();
-        double lead = millis < headStartMillis() ? LEAD_OVER_DOUBTFUL_GROUPS : LEAD_OVER_GROUPS;
-        return millis >= Math.min(headStartMillis(), MOST_MILLIS_ALONE)
+        double lead = millis < headStartMillis(standing) ? LEAD_OVER_DOUBTFUL_GROUPS : LEAD_OVER_GROUPS;
+        return millis >= Math.min(headStartMillis(standing), MOST_MILLIS_ALONE)
                 && searchMillis(standing) - standing.searchedMillis() < Math.max(lead, cores / 2.0) * millis;
     }
 
@@ -193,7 +194,8 @@ record MethodPolicy(boolean timed, boolean hasClaims, long maxStates, Optional<F
 
     private boolean leads(RaceStanding standing) {
         long millis = standing.composed().millis();
-        return millis < headStartMillis() || (millis < leadMillis(standing) && !hasStalled(standing.composed()));
+        return millis < headStartMillis(standing)
+                || (millis < leadMillis(standing) && !hasStalled(standing.composed()));
     }
 
     /** Returns what a line that was searched may spend on finding out whether its composition is now far cheaper. */
@@ -203,8 +205,9 @@ record MethodPolicy(boolean timed, boolean hasClaims, long maxStates, Optional<F
                 .orElse(0.0);
     }
 
-    private long headStartMillis() {
-        return Math.max(QUICK_MILLIS, toleratedMillis(true));
+    /** Cold code and large models make both the preparation and the count slow. So a count may take as long as its preparation did. */
+    private long headStartMillis(RaceStanding standing) {
+        return Longs.max(QUICK_MILLIS, standing.composed().preparationMillis(), toleratedMillis(true));
     }
 
     private long toleratedMillis(boolean composed) {
@@ -236,7 +239,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, long maxStates, Optional<F
                 (double) Math.clamp(LAST_CHANCE_FACTOR * searched, LEAST_LAST_CHANCE_MILLIS, MOST_LAST_CHANCE_MILLIS),
                 searchMillis(standing) / LAST_CHANCE_LEAD);
         return Doubles.max(
-                (double) headStartMillis(),
+                (double) headStartMillis(standing),
                 timed ? 0 : UNTIMED_TRIAL_MILLIS,
                 leadMillis(standing),
                 stakeMillis(),

@@ -103,7 +103,7 @@ final class MethodRaceTest {
         MethodRace race = new MethodRace(new RaceTerms(true, 1, null), Long.MAX_VALUE);
         race.decide(Set.of(), 0);
         race.observe(Progress.NONE, 0, composition(800, 0, false), 0, 800);
-        race.observe(Progress.NONE, 0, composition(1_250, 25, false), 0, 450);
+        race.observe(Progress.NONE, 0, composition(1_650, 25, false), 0, 850);
         long searched = 0;
         while (race.decide(Set.of(), 0).get(COMPOSITION) != Entitlement.DUE) {
             searched += 100;
@@ -116,6 +116,17 @@ final class MethodRaceTest {
         }
 
         assertThat(searched).isBetween(1_000L, 10_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 450, NONE", "550, 450, DUE", "550, 600, NONE"})
+    void aCompositionMayCountForAsLongAsItHasPrepared(long preparedMillis, long countedMillis, Entitlement expected) {
+        MethodRace race = race(null);
+        race.observe(Progress.NONE, 0, composition(preparedMillis, 0, false), 0, preparedMillis);
+
+        race.observe(Progress.NONE, 0, composition(preparedMillis + countedMillis, 680, false), 0, countedMillis);
+
+        assertThat(race.decide(Set.of(), 0).get(COMPOSITION)).isEqualTo(expected);
     }
 
     @Test

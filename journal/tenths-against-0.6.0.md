@@ -22,8 +22,52 @@ A quiet machine of 32 cores, empty stores, the builds in turn. The nights of 100
 | One full revision with 40 modes, likewise | 8 threads | 14–17; 27–39 | 12–18; 76–121 |
 | 59 models with known answers, geometric mean | 1 thread | 1 | 1.06 in processor time |
 
-**So the aim is missed in the last three rows.** The lone revision is no slower, but fills its idle cores with the trial and with further compositions. The medium night was not profiled.
+**So the aim is missed in the last three rows.** The lone revision is no slower, but fills its idle cores with the trial and with further compositions. The medium night is profiled [below](#measured-again).
 Four of the 59 are tiny nets with an `anytime` window that closes. Composition used to refuse those at once. With 16aa0776 it got the first turn, which added 2 s to their 3. With the search first, the four take 0.93 to 1.06 times the processor time of 0.6.0, in one run each. Doing so for all such small nets cost one with short timers its reuse of modules, so it holds only if the clocks count to 1,000 in all. The table is from before that.
+
+## One long wait made a line eight times as slow
+
+A model that read the race between methods a second time asked which lines in tenths [count as milliseconds](zones.md#choosing). One window of 500 units was enough, which is 50 s in tenths, and so was one of 50 in a line whose other timers are exact.
+Beside zones a composition shows only its first state, so it got a twentieth of the time. None of the 59 models has such a window, so it gave them one. These are processor seconds of single runs on one thread of a busy machine.
+
+| Line, and its long wait | 0.6.0 | Before | After |
+|---|---|---|---|
+| Four safety cells; the stop button is held for up to 600 | 12 | 92 | 11 \* |
+| The same, for up to 6,000 | 13 | 89 | 14 |
+| The same with exact timers; up to 80, and 600 | 11; 12 | 36; 32 | 10; 11 |
+| Three safety cells; a part may take 600 | 14 | Not counted in 60 s | 12 \* |
+| Three safety cells; each door is open for up to 600 | 10 | 16 | 11 |
+| Transfer line; a part may take 3,000 | 17 | 24 | 17 |
+| Transfer line with exact timers; a part may take 100 | 12 | 30 | 12 |
+| Transfer line; each alarm waits for up to 600 | Fails after 46 | 18 | 18 |
+| Vehicles; pallets; queues; PLC; changeover, each with one wait of 600 \* | 11; 25; 10; 20; 28 | 15; 27; 10; 16; 21 | 12; 31; 11; 13; 23 |
+
+The first remedy asked for three wide windows, or one of 5,000. The starred figures are its, and the present rule chooses alike for them. It failed on the second row: I had assumed that a composition pays for a window's width, and it hardly does.
+Now a wide window counts only if a quarter of the timers are long, and the median window only then or among three different widths. Other lines begin as in 0.6.0, and may still turn to zones, as the line of alarms does.
+The rule still reads only the nets. A line in tenths with many timers of over 20 s is taken for one in milliseconds, and if only composition can count it, it may take twenty times as long as in 0.6.0. None was tried.
+
+The other changes to the race showed no fault in that reading. The second trial after 8 s is also paid where the first lost fairly; its cost was not measured.
+
+## A count that ends at the bell
+
+`changeover_7` took 11 processor seconds or 19. A log of the race showed why: its composition prepares for about 530 ms and has all states 373 to 410 ms later, and its first turn ends at 400 ms.
+Cold code and large models slow both parts alike, so the first turn now lasts as long as the preparation did, if that is longer. A composition that loses all the same costs at most 400 ms more.
+
+## Measured again
+
+A quiet machine of 32 cores, three runs each in turn, with the first of those two changes. No count, verdict or time differs.
+
+| Work | 0.6.0 | Now |
+|---|---|---|
+| 300 medium revisions of seed 1, under a profiler: wall; processor, s | 61, 69, 45; 1,117, 1,859, 1,145 | 48, 42, 42; 994, 861, 904 |
+| 59 models, 15 at a time, geometric mean of processor time | 1 | 1.07, 1.08, 1.08 |
+
+**That night is faster** in each pair of runs. Its searches, which lose to the compositions, fell from 420 to 120 processor seconds, and the collector from 150 to 75. The deciders add about 25, and reading, driving and storing about 8.
+The earlier night took half the time in both releases, so it was another one, and its seed was not noted. Those 33 s would be 7% of it, which is about what it had lost. That is reasoned, not measured.
+
+**The single models stay slower,** by about 0.3 s each, and the longer ones by about 4%. `pallets_8` took 31 s for 25 there, and 36 to 37 for 30 to 35 under a profiler, spread over composition, search and compilers alike.
+Eight profiles of a line of three stations put two thirds of the difference in the compilers: 3,976 compilations for 3,813, of which 302 are optimised for 284. A quarter of the rest is packing the count for the store.
+The start cache is not the cause, since 576 classes load from outside it, for 581. Nor are the deciders or zones, which do not run. I found nothing there that a small change would win back.
 
 ## The JVM's options
 

@@ -337,3 +337,33 @@ The full line grew by a steady 1.4 million zones a second, and held about 560 by
 Its search then takes 48 minutes on these cores, and needs about 2 TB. Ten minutes would take at least 400 cores with no further loss, and 560 for the memory: about 90 core-hours, which was more than this test could have.
 
 **A tiny net beside a timer of 1e9** had taken 4.8 s against the 2.5 s of 0.6.0. That was no cost of zones: [composition had the first turn](tenths-against-0.6.0.md). It now takes 2.9, 2.6 and 2.9 s against 2.6, 2.4 and 2.5, run alternately.
+
+## The targets on a quiet machine
+
+32 virtual cores, `--method zones --no-reuse`, wall seconds with start and traces, three runs each. The four longest lines ran eight checks at a time. Of the short ones, about the first two runs had the three medium factories beside them.
+The counts equal the expected ones, where those exist.
+
+| One thread | Target | Measured | The prototype here, and the target by its rule | What limits it |
+|---|---|---|---|---|
+| Two stations | 5 | 2.0, 1.6, 1.4 | | |
+| Factory, small; medium | 10; 120 | 6.4, 5.7, 4.4; 51 to 52 | | |
+| Modes, tiny | 4 | 4.8, 4.6, 3.4 | | Cold code: 12 to 14 s of processor time |
+| Transfer line | 6 | 7.7, 7.8, 5.4 | 2.0 to 2.3; 6.2 | The same: 12 to 15 s |
+| Press line | 22 | 31.4, 27.5, 26.5; alone once 23.2 | 16.0 to 17.5; 28.6 | This machine is slower than that of the target. |
+| PLC line | 61 | 64.5, 62.5, 62.5 | 57.3; 89 | The same. The collector pauses it for 12 s, mostly to copy young objects. |
+| Times 10,000 over times 100: transfer; press; PLC (one run) | 1.3 | 0.91; 1.09; 0.93 | | |
+
+### Where sixteen threads lose
+
+The transfer line of four stations takes 172, 175 and 176 s on one thread, and 21.5, 22.5 and 23.1 s on 16. That is **7.8 times,** and the target is 10. One thread had seven other checks beside it, so against a lone one the gain is nearer 7.
+
+| Suspect | Measured |
+|---|---|
+| Waiting | 15 to 16 cores are busy from the third second until the last few. Taking work from the frontier has 0.5% of the samples. |
+| Start, compilers and pauses | 1.2 s of a full team are lost in the first two seconds, and pauses take 0.8 s. The compilers have 1% of the samples. |
+| The machine | Sixteen checks of the press line take 32 to 35 s each, and one alone 23.2 s. So it allows 11.1. Whether that is shared cores or memory cannot be seen from inside. |
+| **Extra work** | The team adds 29.5 million zones for 21.5, tests 152 million hulls for 98, and those against 5.7 billion neighbours for 3.5 (one run each). |
+
+The profiles agree. The count, whose work is the same on any number of threads, takes 1.17 times the processor time, and the search 1.71 times. So the team searches 1.46 times as much, and 11.1 over the 1.39 that this makes of the whole is 8.0.
+An earlier look at a smaller line had found no extra work, and I had trusted it. The likely reason is that of [diagrams](eight-times-on-sixteen.md#what-is-left): a marking is expanded before the offers of the other fifteen threads have merged in it.
+No small mend is in sight. On diagrams, [holding rounds back](a-teams-pauses.md#what-was-dropped) saved work but no time.

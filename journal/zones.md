@@ -367,3 +367,13 @@ The transfer line of four stations takes 172, 175 and 176 s on one thread, and 2
 The profiles agree. The count, whose work is the same on any number of threads, takes 1.17 times the processor time, and the search 1.71 times. So the team searches 1.46 times as much, and 11.1 over the 1.39 that this makes of the whole is 8.0.
 An earlier look at a smaller line had found no extra work, and I had trusted it. The likely reason is that of [diagrams](eight-times-on-sixteen.md#what-is-left): a marking is expanded before the offers of the other fifteen threads have merged in it.
 No small mend is in sight. On diagrams, [holding rounds back](a-teams-pauses.md#what-was-dropped) saved work but no time.
+
+## A wrong count beside a scan that polls five timers
+
+A model ran `MethodAgreementTest` on 6,000 seeds in place of 3,000, and seed 3,715 had 28 states with zones, for 25. Switching off one thing at a time led to the skipping of idle turns.
+Where a step's guard falls into more than 16 cases, only those of the set at hand are worked out, and a bound that the whole set meets stays out of the guard. Such a step is right only for that set.
+`IdleTurn` applied it to its guessed, later states, and so skipped past the moment at which a forced transition's timer runs out. That added states which cannot be reached, so counts were too high, and verdicts could be wrong.
+
+It needs no rare model: a scan of 10 that polls five running timers had 691 states for 451. The scanned lines of the tests and of the second and third looks evidently polled fewer at once.
+With zones, a guard now keeps all its bounds. The first remedy listed the cases for all clock values, which is right but exponential in the timers. Diagrams never skip, and keep their short guards.
+The times above were taken before this change.

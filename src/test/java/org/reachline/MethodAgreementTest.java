@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -67,6 +68,14 @@ class MethodAgreementTest {
     void soDoTheyOnRareModels(long seed, @TempDir Path folder) {
         try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
             assertThat(disagreement(seed, Language.CORE, explorer)).isEmpty();
+        }
+    }
+
+    /** In this one, a short loop forces a transition whose window opens while idle turns are skipped. */
+    @Test
+    void skippedTurnsEndWhereAForcedTransitionBecomesEnabled(@TempDir Path folder) {
+        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
+            assertThat(disagreement(3_715, Language.CORE, explorer)).isEmpty();
         }
     }
 

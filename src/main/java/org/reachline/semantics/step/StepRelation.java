@@ -40,6 +40,11 @@ public final class StepRelation {
 
         /** Whether any moment of interest lies on one side of a divided guard. The steps are right only for those. */
         boolean wants(ClockGuard guard);
+
+        /** Whether guards keep the bounds with one side of interest too. Each step is then right for all moments within its guard. */
+        default boolean needsWholeGuards() {
+            return false;
+        }
     }
 
     /** Its answers depend on the marking only through the comparisons that {@code reads} is told of. */
@@ -98,7 +103,8 @@ public final class StepRelation {
 
     private boolean completed(int[] transitions, int count) {
         if (isDecided()) {
-            requireNonNull(visitor).step(guard, transitions, count);
+            Visitor receiver = requireNonNull(visitor);
+            receiver.step(receiver.needsWholeGuards() ? known : guard, transitions, count);
         }
         return isDecided();
     }

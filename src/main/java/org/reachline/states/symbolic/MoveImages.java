@@ -40,6 +40,10 @@ final class MoveImages {
         policy = labelled.policy;
     }
 
+    boolean areZones() {
+        return kind instanceof ZoneKind;
+    }
+
     /** Finds the images of some moves, and drops those that have none. */
     void find(StateSets from, Moves moves) {
         images.findRecords(from, from.records);

@@ -34,12 +34,15 @@ final class StepLearner {
     private final Effects effects;
     private final StepLists steps;
     private final StepRelation relation;
+    private final boolean wholeGuards;
     private final Set<Question> questions = new LinkedHashSet<>();
     private int[] tokens = {};
     private int cases;
     private int list;
 
-    StepLearner(MarkingCodec codec, int configuration, Effects effects, StepLists steps) {
+    /** @param wholeGuards whether a step may be applied to other states than it was found for, as an {@link IdleTurn} does */
+    StepLearner(MarkingCodec codec, int configuration, Effects effects, StepLists steps, boolean wholeGuards) {
+        this.wholeGuards = wholeGuards;
         this.steps = steps;
         this.codec = codec;
         this.configuration = configuration;
@@ -93,6 +96,11 @@ final class StepLearner {
             @Override
             public boolean wants(ClockGuard guard) {
                 return wanted.test(guard);
+            }
+
+            @Override
+            public boolean needsWholeGuards() {
+                return wholeGuards;
             }
         });
         return list;

@@ -42,7 +42,7 @@ final class StepTables {
         effects = shared.effects();
         images = shared.images();
         net = shared.codec().nets().get(configuration);
-        learner = new StepLearner(shared.codec(), configuration, effects, steps);
+        learner = new StepLearner(shared.codec(), configuration, effects, steps, images.areZones());
         treeOfNumber.size(shapes.parts.size());
     }
 

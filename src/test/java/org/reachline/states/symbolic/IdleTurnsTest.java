@@ -63,6 +63,22 @@ final class IdleTurnsTest {
         assertCountedLikeTheInterpreter(Integer.getInteger("reachline.seeds", 100), ExactScans::text, threads, folder);
     }
 
+    /** So many timers divide the scan's guard into too many cases to list, so only those of the set at hand are worked out. */
+    @ParameterizedTest
+    @ValueSource(strings = {"2, 2", "2, 3"})
+    void turnsAreNotSkippedPastTheTimersThatAScanPolls(String period, @TempDir Path folder) {
+        String line = """
+                module Scan { output event solve = run  place waiting = 1  transition run : waiting[%s] -> waiting }
+                module Timer(delay) { input event solve  place running = 1, done
+                  transition elapse : running[delay, inf] -> done on solve }
+                configuration Line { instance scan : Scan
+                  instance a : Timer(21)  instance b : Timer(27)  instance c : Timer(33)
+                  instance d : Timer(39)  instance e : Timer(45)
+                  connect scan.solve -> a.solve, b.solve, c.solve, d.solve, e.solve }""".formatted(period);
+
+        assertCountedLikeTheInterpreter(1, _ -> line, 1, folder);
+    }
+
     private static void assertCountedLikeTheInterpreter(
             int seeds, IntFunction<String> lines, int threads, Path folder) {
         CheckOptions options = new CheckOptions(false, CheckOptions.Method.ZONES, 0, Long.MAX_VALUE, false, 5_000);

@@ -52,6 +52,7 @@ The other changes to the race showed no fault in that reading. The second trial 
 
 `changeover_7` took 11 processor seconds or 19. A log of the race showed why: its composition prepares for about 530 ms and has all states 373 to 410 ms later, and its first turn ends at 400 ms.
 Cold code and large models slow both parts alike, so the first turn now lasts as long as the preparation did, if that is longer. A composition that loses all the same costs at most 400 ms more.
+Six runs on an overloaded machine then took 14 to 15 s, and none 19. The quiet runs below came before this change.
 
 ## Measured again
 

@@ -386,6 +386,7 @@ Each figure is one run, with the same seeded faults. Every finished count was th
 | The same on local nodes | Not run | 381, with 12 faults, under a load of 50 to 80. Under a load over 100 it had 91% when I stopped it at 800 s. | |
 | Kanban 10 on local nodes, before the rollback | 72, under a load of about 40 | No further than 38% | |
 | With the rollback | | **206**, with 6 faults, under a load over 100 | 2.9 |
+| The same with another seed, whose first six faults all killed an owner | | No further than 37% in 330 s, under a load of 100 to 160 | |
 | With the rollback, on machines | 142 | 53% when I stopped it at 238 s | It may not end |
 
 **The loop ends.** It was never confined, and no attempt waited longer than an election. The gains of the two mends were not measured apart.
@@ -398,9 +399,22 @@ Two of its attempts left out a survivor, and so lost a second owner's tables. Bo
 | The deciders shared that node's core, so it did not count as free. | A search may share again the cores that it was sharing at the fault. |
 | The leader and the coordinator were lost together. The new leader knew no group, and preferred the emptiest nodes. | It prefers the nodes that hold memory for no attempt. |
 
-**Kanban's limit is the link.** A rollback took 8 to 24 s there. One node holds the only copy of the lost log, at 9 bytes a state, and a one-core machine sent about 5e6 states a second.
+**Kanban does not end reliably,** and its limit is the load of the lost shards. A rollback took 8 to 24 s on the machines, and up to 28 s in the second local run. That is 3e6 to 1e7 states a second, no faster than the group finds them.
+I did not profile it. One node holds the only copy of the lost log, at 9 bytes a state, and one newcomer takes half of it, so I suspect those two.
 The new owners then log those states again, and the next checkpoint must copy them. One attempt searched for 40 s and committed only its first checkpoint. By those rates a rollback outlasts the 30 s before the search ends.
 Samples of the logs shrink only to 0.75 of their size, or to 0.5 with their bytes regrouped, so compressing them was not built. Copies that are spread over all nodes would load faster, but any two losses would then cost the checkpoint.
 The closer checkpoints after a rollback came after the local run, and their gain was not measured alone.
 
 The tests of the rollback gave no wrong count on 80 further seeds. Of four mistakes that I built in, they missed one, an owner that claims shards which it has given away. It has a test now.
+
+### A third of the workers each minute
+
+Twelve local nodes on six cores that other work used too, with three of nine workers killed and wiped each minute. Each figure is one run on diagrams. The aim of 2 times is **missed**, though the earlier run on twelve machines took 1.3.
+
+| The loop | Calm | Under faults | Repairs that could load nothing |
+|---|---|---|---|
+| 1.2e10 states | 185 s | 93% when stopped at 400 s | 4 of 6 |
+| 3.2e10 states | Not run | 73% when stopped at 620 s | 5 of 10 |
+
+Three losses of nine take both copies of some owner's files in about two cases of three. One such file makes *all* lost shards begin empty, so a third to a half of the search is done again.
+Loading the shards whose files are left would need the survivors to contain the checkpoint shard by shard. That, or a third copy, is the next step.

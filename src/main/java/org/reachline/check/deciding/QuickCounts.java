@@ -3,7 +3,10 @@ package org.reachline.check.deciding;
 import java.util.stream.Stream;
 import org.reachline.model.Model;
 import org.reachline.model.Transition;
+import org.reachline.model.task.Task;
 import org.reachline.model.task.TimeScale;
+import org.reachline.semantics.step.Nets;
+import org.reachline.states.symbolic.ClockSetKind;
 
 /** Guesses from a model's form whether a count may answer sooner than the deciders. A wrong guess costs time, and no verdict. */
 public final class QuickCounts {
@@ -18,9 +21,11 @@ public final class QuickCounts {
 
     private QuickCounts() {}
 
-    /** Whether it looks like a line in milliseconds, whose count is often out of reach. */
+    /** Whether it looks like a line in milliseconds, whose count is often out of reach. A line of short timers with a few long waits does not. */
     public static boolean areUnlikely(Model model) {
-        return !isSmall(model) && longestDelay(model) / TimeScale.of(model).unit() >= LONG_DELAY;
+        return !isSmall(model)
+                && longestDelay(model) / TimeScale.of(model).unit() >= LONG_DELAY
+                && ClockSetKind.hasLongTimers(new Nets(Task.of(model)));
     }
 
     public static boolean areLikely(Model model) {

@@ -44,6 +44,17 @@ class ReleasedDataFolderTest {
     }
 
     @Test
+    void aCountOfZonesThatSkippedPastTimersDoesNotComeBackEither(@TempDir Path later) throws IOException {
+        ReleasedFiles.unpack("7212d2cc-count.zip", later);
+
+        Result.Complete result = complete(
+                CommandRun.of("check", "--json", "--data", later.resolve("local"), later.resolve("timers.tnces"))
+                        .expect(0));
+
+        assertThat(result.states()).isEqualTo(24);
+    }
+
+    @Test
     void storedSpacesAreBuiltAgain() throws IOException {
         Path model = folder.resolve("pusher.tnces");
         Files.writeString(model, Files.readString(model).replaceAll("(?m)^switch .*$", ""));

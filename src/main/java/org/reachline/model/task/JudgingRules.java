@@ -1,10 +1,12 @@
 package org.reachline.model.task;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 /**
  * The numbers of the rules by which a result was judged. A cluster keeps them with each result, and shows a pass that
  * rests on a lower number than today's as undecided.
  *
- * <p>Raise a number when a release mends something that could have passed a broken model. Raise it again if a build
+ * <p>Raise a number when a release mends something that could have passed a broken model or given a wrong count. Raise it again if a build
  * with the new number may have stored results since.
  *
  * @param engines bears on every result: the language, the engines and the properties
@@ -12,5 +14,10 @@ package org.reachline.model.task;
  * @param comparison bears on what a result says of an old model
  */
 public record JudgingRules(int engines, int pnmlReader, int comparison) {
-    public static final JudgingRules CURRENT = new JudgingRules(6, 4, 7);
+    public static final JudgingRules CURRENT = new JudgingRules(7, 4, 7);
+
+    /** Returns the start of the keys of one kind of stored answers. Under new rules, the earlier answers are no longer found. */
+    public byte[] keyOf(String kind) {
+        return (kind + " by " + engines + " ").getBytes(US_ASCII);
+    }
 }

@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -67,6 +68,7 @@ import org.reachline.testing.MemoryFiles;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.PolledTimers;
 import org.reachline.testing.RandomModels;
 import org.reachline.testing.TinySlices;
 import org.reachline.testing.WatchedStations;
@@ -129,8 +131,17 @@ class OwnedSetsTest {
 
     @Test
     void soAreThoseOfLinesUnderAnExactScan() {
+        assertJudgedAndTracedWithZones(ExactScans::task);
+    }
+
+    @Test
+    void soAreThoseOfTimersThatAScanPolls() {
+        assertJudgedAndTracedWithZones(seed -> PolledTimers.sample(seed).task());
+    }
+
+    private static void assertJudgedAndTracedWithZones(LongFunction<Task> tasks) {
         for (long seed = 0; seed < SEEDS / 16; seed++) {
-            Task task = ExactScans.task(seed);
+            Task task = tasks.apply(seed);
             int slices = seed % 7 == 6 ? 2 : 0;
             try (Owners owners = seed % 5 == 4
                     ? new Owners(task, 1, 3, 0, Method.ZONES)

@@ -1,10 +1,12 @@
 package org.reachline.states.symbolic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,10 +24,12 @@ import org.reachline.semantics.step.Nets;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.loop.ScanCycle;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.testing.DenseModels;
 import org.reachline.testing.ExactScans;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.PolledTimers;
 
 final class IdleTurnsTest {
     @Test
@@ -79,19 +83,44 @@ final class IdleTurnsTest {
         assertCountedLikeTheInterpreter(1, _ -> line, 1, folder);
     }
 
+    /** For a long run, or to replay one seed, set {@code -Dreachline.seed=FIRST -Dreachline.seeds=COUNT}. */
+    @Test
+    void timersThatAScanPollsStartsAndResetsAreCountedAndJudgedByTheDefinitions(@TempDir Path folder) {
+        long first = Long.getLong("reachline.seed", 0);
+        try (LocalExplorer explorer = new LocalExplorer(folder, new MemoryPool(1 << 28), new TaskSpaces())) {
+            for (long seed = first; seed < first + Long.getLong("reachline.seeds", 60); seed++) {
+                DenseModels.Sample sample = PolledTimers.sample(seed);
+                Outcome outcome = withZones(sample.task(), explorer, seed % 8 == 7 ? 3 : 1);
+
+                assertThatCode(() -> Outcomes.assertRight(sample.task(), outcome))
+                        .as("seed %d:%n%s", seed, sample.text())
+                        .doesNotThrowAnyException();
+            }
+        }
+    }
+
+    @Test
+    void mostOfThoseTimersAreHeldAsProducts() {
+        assertThat(LongStream.range(0, 40).mapToObj(PolledTimers::sample))
+                .filteredOn(sample -> ScanCycle.of(new Nets(sample.task())).period() > 0)
+                .hasSizeGreaterThan(20);
+    }
+
+    private static Outcome withZones(Task task, LocalExplorer explorer, int threads) {
+        CheckOptions options = new CheckOptions(false, CheckOptions.Method.ZONES, 0, Long.MAX_VALUE, false, 5_000);
+        CanonicalTask canonical = CanonicalTask.of(task);
+        return canonical.restore(
+                explorer.start(canonical.bytes(), options, threads).outcome().join());
+    }
+
     private static void assertCountedLikeTheInterpreter(
             int seeds, IntFunction<String> lines, int threads, Path folder) {
-        CheckOptions options = new CheckOptions(false, CheckOptions.Method.ZONES, 0, Long.MAX_VALUE, false, 5_000);
         try (LocalExplorer explorer = new LocalExplorer(folder, new MemoryPool(1 << 28), new TaskSpaces())) {
             for (int seed = 0; seed < seeds; seed++) {
                 String text = lines.apply(seed);
                 Task task = Task.of(Models.parse(text));
-                CanonicalTask canonical = CanonicalTask.of(task);
-                Outcome outcome = explorer.start(canonical.bytes(), options, threads)
-                        .outcome()
-                        .join();
 
-                Outcomes.assertAgree(task, PlainExplorer.explore(task), canonical.restore(outcome), text);
+                Outcomes.assertAgree(task, PlainExplorer.explore(task), withZones(task, explorer, threads), text);
             }
         }
     }

@@ -110,3 +110,21 @@ Of the other nine, five seem harmless, such as guards on the loop. No test catch
 
 **Checkpoints.** The hash and the products changed what a checkpoint holds, yet its version stayed, and no stored sample noticed, since none had a scan. One has now, and with the earlier hash it resumes to a wrong outcome.
 So the version was raised. No release was exposed: the checkpoints of 0.6.0 name their build, and are never resumed.
+
+## A third reader, and timers that a scan polls
+
+After [a wrong count](zones.md#a-wrong-count-beside-a-scan-that-polls-five-timers) showed only on the 3,715th dense model, a third model read the mend and wrote `PolledTimers`.
+The earlier presses had two or three timers, too few to divide a guard into more than 16 cases. These have up to seven, with deadlines, weights, two tokens, `anytime`, a second scan, halts, and switches that keep some clocks. Each has four random properties.
+With the mend switched off, 23 of its first 81 models fail, some with an internal error. With the mend, no count, edge count, verdict or trace differed from the interpreter and the definitions.
+
+| Models | Number | Held as products | Skips forwards | Skips backwards |
+|---|---|---|---|---|
+| `PolledTimers`, seeds from 1,000 | 18,956 | 14,846 | 96,262 | 302,781 |
+| With more oddities, and up to five timers of about 25 scans at most | 11,950 | 7,704 | 83,613 | 212,759 |
+| With up to nine timers, scans of 2 to 12 of which half have a tolerance, and more switches and second scans | 15,207 | 10,589 | 103,888 | 301,952 |
+
+The skips are calls that returned states, by counters in a scratch build. The last two rows changed the generator's constants there. Every eighth model ran on three threads. None had over 3,000 states, so skips over thousands of scans were not compared.
+These agreed too: 2,000 `PolledTimers` on one or two owners, on threads and on disk; 8,000 new seeds of each language of `MethodAgreementTest`; 1,000 `ExactScans`; and 300 new seeds of `TurnToZonesTest`.
+
+**The wrong count came back from the store.** A build with the mend reused 36 states, where there are 24. A raise of `JudgingRules` would not have helped, since it ended only checkpoints and the catalog's passes.
+Its number for the engines is now raised, and is part of the keys of outcomes, verdicts, kept markings and graphs of zones. So one raise ends them all. That also discards what 0.6.0 stored under those keys, though it had no zones.

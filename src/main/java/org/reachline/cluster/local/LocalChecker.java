@@ -43,12 +43,6 @@ public final class LocalChecker implements AutoCloseable {
     /** Models are read only as they are needed to keep the threads busy, since each takes room. */
     private static final int OPEN_JOBS_PER_THREAD = 4;
 
-    /**
-     * A faulty model's other verdicts may take a minute, so its fault must be known a minute before the others' work ends. That is about so many
-     * proofs of a line. See {@code journal/short-revisions-first.md}.
-     */
-    private static final int OPEN_PROOFS_PER_THREAD = 16;
-
     /** These read models faster than their tasks are answered. More only slow each other while the code is cold. */
     private static final int MOST_DRIVER_THREADS = 8;
 
@@ -57,7 +51,7 @@ public final class LocalChecker implements AutoCloseable {
     private final LocalEngine engine;
     private final OneNodeCluster cluster;
     private final DriverThreads drivers;
-    private final int threads;
+    private final int maxOpenJobs;
     private final Set<Job> unfinished = ConcurrentHashMap.newKeySet();
     private final AtomicInteger submitted = new AtomicInteger();
 
@@ -117,7 +111,7 @@ public final class LocalChecker implements AutoCloseable {
         long startNanos = System.nanoTime();
         cluster = new OneNodeCluster(
                 engine, threads, memoryBytes, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        this.threads = threads;
+        maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
         drivers = new DriverThreads(Math.min(threads, MOST_DRIVER_THREADS));
     }
 
@@ -155,17 +149,12 @@ public final class LocalChecker implements AutoCloseable {
     }
 
     private void openMore() {
-        while (!waiting.isEmpty() && openJobs < mostOpenJobs(waiting.element().options())) {
+        while (openJobs < maxOpenJobs && !waiting.isEmpty()) {
             Check check = waiting.remove();
             if (!check.result().isDone()) {
                 open(check);
             }
         }
-    }
-
-    /** A time limit runs while an open job waits for a core, so such a job is not opened early. */
-    private int mostOpenJobs(CheckOptions next) {
-        return threads * (next.verdictsOnly() && next.timeLimitMillis() == 0 ? OPEN_PROOFS_PER_THREAD : OPEN_JOBS_PER_THREAD);
     }
 
     private void open(Check check) {

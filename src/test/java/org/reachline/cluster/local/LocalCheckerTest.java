@@ -2,15 +2,6 @@ package org.reachline.cluster.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.reachline.model.language.Sources;
-import org.reachline.model.language.ParsedModel;
-import org.reachline.platform.concurrent.Interruption;
-import org.reachline.decide.Decider;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -206,30 +197,6 @@ final class LocalCheckerTest {
                 + "configuration Flood { instance s : Source } switch never : Fast -> Flood when ctl.idle and ctl.worn";
         try (LocalChecker checker = new LocalChecker(data, 1, MEMORY_BYTES)) {
             Expectations.assertRight(start(checker, text, NO_REUSE).result().join(), Models.parse(text));
-        }
-    }
-
-    @Test
-    void revisionsAreReadFarAheadOfTheirProofsSoThatTheFaultyOnesCanStartEarly() throws InterruptedException {
-        ParsedModel factory = ModelReader.parse(Sources.collect(Path.of("examples/factory/main.tnces")));
-        CountDownLatch unread = new CountDownLatch(12);
-        Decider endless = (_, _) -> {
-            while (true) {
-                Interruption.poll();
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
-            }
-        };
-        try (LocalChecker checker = new LocalChecker(data, Store.NONE, 1, MEMORY_BYTES, List.of(endless))) {
-            Supplier<ParsedModel> reading = () -> {
-                unread.countDown();
-                return factory;
-            };
-            List<Job> jobs = Stream.generate(() -> checker.check("line", reading, NO_REUSE.withVerdictsOnly(true)))
-                    .limit(unread.getCount())
-                    .toList();
-
-            assertThat(unread.await(1, TimeUnit.MINUTES)).isTrue();
-            assertThat(jobs).noneMatch(job -> job.result().isDone());
         }
     }
 

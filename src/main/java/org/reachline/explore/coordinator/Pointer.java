@@ -3,7 +3,6 @@ package org.reachline.explore.coordinator;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.model.task.JudgingRules;
@@ -27,12 +26,7 @@ record Pointer(
         List<Stranded> stranded,
         List<String> earlierLogs) {
     /** Raise it when a checkpoint's files, the packing of states or their shards change. {@code SavedCheckpointsTest} resumes samples of it. */
-    private static final int VERSION = 2;
-
-    Pointer {
-        // An entry of an earlier build has none.
-        earlierLogs = Objects.requireNonNullElse(earlierLogs, List.of());
-    }
+    private static final int VERSION = 3;
 
     /** A checkpoint that could not be read for want of one file, of which a silent node may have a copy. */
     record Stranded(Pointer pointer, StoredFile missing) {}

@@ -200,7 +200,9 @@ class ExportCommandTest {
 
         CommandRun.of("check", folder.resolve("model.tnces"), "--data", folder.resolve("data"))
                 .expect(0);
-        assertThat(export(text, "graph.aut").expect(3).err())
+        assertThat(export(text, "graph.aut").expect(3).err()).contains("has 20,004 states, which is more than");
+        // A composition counts past the limit, so the export itself refuses.
+        assertThat(export(text, "graph.aut", "--method", "compose").expect(3).err())
                 .contains("configuration Line has 20,004 states, which is more than");
         assertThat(outputs).isEmptyDirectory();
     }

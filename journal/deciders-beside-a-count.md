@@ -40,3 +40,9 @@ A model that wrote none of this looked for verdicts that the trial could cost.
 
 - **One way was real.** A count may end whole, but leave a property undecided for lack of memory. If the trial had given up by then, the job ended at once, where deciders that had worked on might have had that verdict. They now start again, for as long as the count has taken. `DecidersTrialTest` has that case, and the restart beside a long count.
 - **The store is safe,** by reading alone. A run that has given up is never stored as whole, a trial has another name than a whole run, and a slice is noted as too large only if it has passed its own budget.
+
+## One long wait is no line in milliseconds
+
+A model that timed the nights on machines saw the deciders hold one of three threads beside the count of `lines`, 34. Its timers are under 300 units, but for one of 14,922, and that one gave it a whole run in place of a trial.
+The line must now also have many long timers, by the rule that chooses zones. I timed it only against 0.6.0, and not against the build before. On six threads of a quiet machine it takes 81, 85 and 87 s for 91, 76 and 72, and 397 to 437 processor seconds for 313 to 359.
+So a quarter more processor time remains, of which the trial explains only a small part. I did not find the rest.

@@ -34,6 +34,19 @@ So owners take turns by tasks again, and only each owner's own jobs go shortest 
 
 A factory night with `--verdicts-only` has one task a revision, with a fixed estimate, so it goes first come, first served, but for [faulty revisions](the-night-on-machines.md#faulty-revisions-start-early).
 
+### Reading further ahead gains nothing
+
+A factory night on a new seed took 114 to 128 s on 32 cores. Its processor time allows 86 s, and its clean revisions end after 86 to 108. The rest is a faulty revision near the end of the list, which is read after 45 to 60 s and then has its minute.
+I blamed the limit of four open jobs for each thread, and raised it to 16 for proofs, in the commit "Read a night's revisions further ahead of their proofs, so that faulty ones start early".
+
+| In turn, on a quiet machine | The night, s | The last faulty revision is read after, s |
+|---|---|---|
+| 4 open jobs a thread | 128, 114, 117 | 59, 46, 48 |
+| 16 | 119, 117, 111 | 52, 50, 44 |
+
+**The guess was wrong, and the change is taken back.** The heap sets almost the same limit: an open model is reckoned at 61 MB, and open models may have a quarter of 32 GB, which makes about 130.
+To gain the last fifth, a local check would have to walk each model briefly and drop it again, before it orders them. That is not built.
+
 ## `submit`
 
 300 revisions of 390 kB took 33 s on two cores. Nine tenths of the samples were in reading each model, after its job existed, only to tell of mistakes early. No part of that reading had over a fifth, so no cache would have brought 5 s.

@@ -116,3 +116,9 @@ The price is that 5 to 9% of a night's times are shown as `at most`, with those 
 2. **The collector stops each node for a quarter of the night.** It ran 7,216 times in the four nodes, and 309 times in the one process. Why their young parts stay so small was not found out.
 3. **A bug is found only when its revision's turn comes,** although that takes a tenth of a second. If all revisions had their first walks first, each bug would be told within about 15 s (an estimate), and the faulty ones' 60 s would leave the tail.
 4. A local check reads about 130 models at once, and a `--time-limit` runs from then. So a short limit ends revisions that have only waited.
+
+## Searches that ran on after the last verdict
+
+The passes with lemmas, which other plants need, took six ovens from 26 to about 70 s. Half of that came after the last verdict: the search of the whole line had decided everything, while lemmas for slices were still being sought beside it.
+Those passes are now interrupted once every requirement is decided. Alone, and in turn on one machine of 32 cores, that gives 42, 42 and 39 s for 74, 70 and 60. The first two passes still run to their ends, since they also settle warnings.
+What remains of the loss is the first pass with lemmas, about a third of the time, which cannot decide this line. Without it, the plants with buffers would first wait for a line that does not fit.

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
 import org.reachline.explore.shard.ShardMap;
@@ -400,6 +402,105 @@ class RepairTest {
             loadedShards.addAll(search.world.coverage.rolledBack.values());
         }
         assertThat(loadedShards).anyMatch(shards -> shards > ShardMap.SHARDS / 4);
+    }
+
+    /** Each attempt has a random group, so nodes come back with the tables of any earlier one, and coordinators wake after their successors have saved. */
+    @ParameterizedTest
+    @EnumSource(names = {"PACKED", "HINTED"})
+    void rollbacksAmongAllOtherFaultsKeepTheCountAndTheNewestCheckpoint(Kind kind) {
+        assertMostResume(seed -> {
+            Search search = kind == Kind.HINTED && seed % 4 == 0
+                    ? new Search(kind, seed, Duration.ofMillis(100), MORE_COUNTERS)
+                    : new Search(kind, seed, Duration.ofMillis(50 << (seed % 5)));
+            SearchSimulation world = search.world;
+            search.runToPart(0.15);
+            search.runToNextCommit();
+            for (int fault = 0; fault < 20 && !search.attempt.outcome().isDone(); fault++) {
+                Peer some = world.peers.get(world.random.nextInt(NODES));
+                runToSomePhase(search);
+                disturb(search, some);
+                if (!search.runFor(10 << world.random.nextInt(9))) {
+                    break;
+                }
+                strikeAndRegroup(search, some);
+                goOnUnlessBroken(search);
+            }
+            world.peers.forEach(peer -> world.node(peer).disk.full = false);
+            if (!search.attempt.outcome().isDone() || search.attempt.outcome().isCompletedExceptionally()) {
+                world.timeline.runUntil(
+                        () -> world.peers.stream()
+                                .allMatch(peer -> world.node(peer).answers()),
+                        LIMIT);
+                goOnUnlessBroken(search);
+            }
+            return search.finish();
+        });
+    }
+
+    private static void runToSomePhase(Search search) {
+        BooleanSupplier searches = () -> search.attempt.progress().phase() == Progress.Phase.SEARCHING;
+        switch (search.world.random.nextInt(6)) {
+            case 0 -> search.runToNextCommit();
+            case 1 ->
+                search.runUntil(
+                        () -> search.world.coverage.rolledBack.containsKey(search.attempts) || searches.getAsBoolean());
+            case 2, 3 -> search.runUntil(searches);
+            default -> {}
+        }
+    }
+
+    private static void disturb(Search search, Peer some) {
+        SearchSimulation world = search.world;
+        switch (world.random.nextInt(10)) {
+            case 0, 1, 2 -> {
+                Peer leader = search.group.getFirst();
+                search.group.retainAll(List.of(leader));
+                world.peers.stream()
+                        .filter(peer ->
+                                !peer.equals(leader) && world.node(peer).answers() && world.random.nextInt(4) > 0)
+                        .forEach(search.group::add);
+                search.attempt.resize(search.group.stream()
+                        .map(peer -> new Assignment.Member(peer, 1))
+                        .toList());
+            }
+            case 3 -> world.node(some).disk.full = true;
+            case 4 -> search.attempt.suspend();
+            case 5 -> world.losesBatches = true;
+            default -> {}
+        }
+    }
+
+    private static void strikeAndRegroup(Search search, Peer some) {
+        SearchSimulation world = search.world;
+        SplittableRandom random = world.random;
+        world.peers.forEach(peer -> world.node(peer).disk.full &= random.nextBoolean());
+        Peer victim = search.group.get(random.nextInt(search.group.size()));
+        switch (random.nextInt(7)) {
+            case 0 -> {
+                world.node(victim).disk.wipe();
+                world.restart(world.node(victim));
+            }
+            case 1, 2 -> world.restart(world.node(victim));
+            case 3, 4 -> world.node(victim).pause(random.nextLong(1, 8_000) * 1_000_000L);
+            case 5 -> world.node(some).disk.damageOne(random);
+            default -> {}
+        }
+        search.group.clear();
+        world.peers.stream()
+                .filter(peer -> world.node(peer).answers()
+                        && (peer.equals(victim) ? random.nextBoolean() : random.nextInt(10) > 0))
+                .forEach(search.group::add);
+        if (search.group.isEmpty()) {
+            search.group.add(some);
+        }
+        Collections.shuffle(search.group, random);
+    }
+
+    private static void goOnUnlessBroken(Search search) {
+        if (search.attempt.outcome().isCompletedExceptionally()) {
+            assertThat(search.attempt.outcome().exceptionNow()).isInstanceOf(InterruptedAttemptException.class);
+        }
+        search.goOn();
     }
 
     /** Its checkpoints share the logs of the attempts before, which the deletion of garbage must spare. */

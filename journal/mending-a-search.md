@@ -372,6 +372,26 @@ A repair of the older kind changes the tables without logging, so it drops the m
 **It changes a promise.** The survivors give up their work since the checkpoint, which is a few seconds, so "only the lost states are made again" no longer holds for such a search. It is chosen where its forecast cost is lower, which in a large group it mostly is not.
 If a file then turns out to be unreadable, the tables are of no more use, and the search loads a checkpoint whole. The older repair would have kept the survivors' states in that case.
 
+### Trying to break the rollback
+
+A model that had written none of it read the rollback and the scheduler's changes, and ran them under faults. It found no wrong count, verdict or trace, and one way to lose a checkpoint.
+
+**A late sweep could delete logs of the newest checkpoint.** A sweep took the logs of every earlier attempt for garbage, unless a kept checkpoint or its own owners had them. That held while logs ended with their attempts.
+Now attempt 7 could roll back with the tables of attempt 2, which had committed nothing, and commit a checkpoint with those logs. The paused coordinator of attempt 6 then woke, and swept them away.
+A sweep now spares the logs of all attempts since its newest checkpoint's. They stay on the disks for one checkpoint longer. The reading missed this. A simulation that draws each attempt's group at random found it, and is now in `RepairTest`.
+
+| Run | Size | Result |
+|---|---|---|
+| That simulation, before the mend | 2,000 seeds, 11,884 rollbacks | Every count was right. Seed 144 of the hinted states deleted those files, and passes with the mend. |
+| Three earlier tests of the rollback | 400 new seeds each | Right |
+| `FaultSimulationTest` | 2,000 new seeds in each of its three forms | Right |
+| `SimulationTest`'s main test, with the mend | 1,200 new seeds | Every answer was right. The test failed on its quota of moves in rounds, with 57 for 60. |
+| Six local nodes of one thread, under a load of 20 to 160 | 13 checks, 26 rollbacks | States, edges and verdicts were right. The traces' steps all replayed. |
+
+Those checks were six of Kanban 8, six of counters with a deadlock and a failing invariant, and one with four properties. Nine of them had the mend.
+Nodes were killed, wiped or paused: two at a time, while the search was restoring, as a checkpoint's files appeared, and the coordinator's. Only one loss was timed to a growth, so moves rest on the simulations.
+The search with properties was repaired and never rolled back. Three larger ones were stopped before they ended. Calm runs of their models had not ended after some minutes either.
+
 ## The loop and Kanban on machines
 
 The question for six separate machines: do the loop on diagrams and Kanban 10 now end under a fault every 30 s, and in how many times their calm time?

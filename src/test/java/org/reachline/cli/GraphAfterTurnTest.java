@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.testing.KnownIssue;
 
 /** Kept graphs and exports of a line whose search begins with diagrams, and ends only by turning to zones. */
 final class GraphAfterTurnTest {
@@ -33,6 +34,27 @@ final class GraphAfterTurnTest {
         assertThat(kept.path("work").has("graph_missing")).isFalse();
         assertThat(later.path("states")).isEqualTo(kept.path("states"));
         assertThat(later.path("properties").findValue("value").asLong()).isEqualTo(1_300);
+        assertThat(later.path("work").path("explored_states").asLong()).isZero();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "only a search that would choose zones itself looks for them",
+            failsWith = "the graph is missing")
+    void aGraphOfForcedZonesIsKeptAlsoWhereTimersAreShort() throws IOException {
+        String line = """
+                module Robot { place idle = 1, busy  transition go : idle[0, 9] -> busy  transition end : busy[10, 13] -> idle }
+                configuration Line { instance a : Robot  instance b : Robot }
+                """;
+
+        JsonNode kept = resultOf(run("check", line, "--json", "--keep-graph", "--method", "zones"));
+        JsonNode later = resultOf(run("check", line + "property stroke : a.go leads to a.end within 13", "--json"));
+
+        assertThat(kept.path("work").has("graph_missing"))
+                .as("the graph is missing")
+                .isFalse();
+        assertThat(later.path("states")).isEqualTo(kept.path("states"));
+        assertThat(later.path("properties").findValue("value").asLong()).isEqualTo(13);
         assertThat(later.path("work").path("explored_states").asLong()).isZero();
     }
 

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -766,6 +767,29 @@ class RepairTest {
         assertThat(search.world.coverage.lostShards.get(3L))
                 .as("the shards that are made again")
                 .isLessThan(search.world.coverage.lostShards.get(2L));
+    }
+
+    @Test
+    @KnownIssue(
+            because = "one file that has lost both its copies makes all lost shards begin empty",
+            failsWith = "the seeds whose lost shards all began empty")
+    void theShardsWhoseFilesAreLeftAreLoadedAfterThreeLossesAtOnce() {
+        List<Long> beganEmpty = new ArrayList<>();
+        for (long seed = 0; seed < 8; seed++) {
+            Search search = new Search(Kind.SETS, seed, Duration.ofSeconds(1));
+            search.runToPart(0.5);
+            if (search.runToNextCommit()) {
+                IntStream.range(0, 3).forEach(_ -> search.lose());
+                search.goOn();
+                search.finish();
+                Set<Coverage.Feature> reached = search.world.coverage.reached;
+                if (reached.contains(Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE)) {
+                    beganEmpty.add(seed);
+                }
+            }
+        }
+
+        assertThat(beganEmpty).as("the seeds whose lost shards all began empty").isEmpty();
     }
 
     @Test

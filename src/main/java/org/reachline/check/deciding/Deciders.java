@@ -57,6 +57,9 @@ public final class Deciders {
     /** In processor time. The proofs of a large line find a verdict at least every 3 s (journal/deciders-beside-a-count.md). */
     private static final Duration LEAST_FRUITLESS_WORK = Duration.ofSeconds(5);
 
+    /** A factory line is decided within this. Proofs that find a verdict only now and then would take most cores from the count beside them. */
+    private static final Duration MOST_TRIAL_WORK = Duration.ofSeconds(20);
+
     record CutOff(long epochMillis, Decisions decisions) {}
 
     /** The deciders' last word, and its processor time with that of the proofs which they reused. */
@@ -129,7 +132,7 @@ public final class Deciders {
         DecidingRun run = new DecidingRun(
                 options.failFast() ? onlyWalks(order) : inOrder, options.reuse() ? store : Store.NONE, memory, members);
         if (options.verdictsOnly()) {
-            run.giveUpWhenFruitless(LEAST_FRUITLESS_WORK);
+            run.giveUpWhenFruitless(LEAST_FRUITLESS_WORK, MOST_TRIAL_WORK);
         }
         threads.execute(() -> run.complete(() -> JobBudget.ofTask(model).call(() -> answer(model, options, run))));
         return run;

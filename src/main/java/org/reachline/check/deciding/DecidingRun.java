@@ -77,17 +77,18 @@ final class DecidingRun implements TaskRun {
         cores = Math.max(1, members.getFirst().threads());
     }
 
-    /** Has it answer with what it knows, once it has had no ruling for some processor time, and for as long as it worked before that. */
-    void giveUpWhenFruitless(Duration least) {
-        watchFruits(least.toMillis(), 0);
+    /** Has it answer with what it knows, once it has had no ruling for some processor time, and for as long as it worked before that. It gets no more than {@code most} in all. */
+    void giveUpWhenFruitless(Duration least, Duration most) {
+        watchFruits(least.toMillis(), most.toMillis(), 0);
     }
 
     /** @param fruitfulMillis its processor time when a ruling was last seen */
-    private void watchFruits(long leastMillis, long fruitfulMillis) {
-        givenUp = meter.millis() - fruitfulMillis > Math.max(leastMillis, fruitfulMillis);
+    private void watchFruits(long leastMillis, long mostMillis, long fruitfulMillis) {
+        givenUp = meter.millis() > Math.min(mostMillis, fruitfulMillis + Math.max(leastMillis, fruitfulMillis));
         if (!givenUp && !answer.isDone()) {
             CompletableFuture.delayedExecutor(LOOK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
-                    .execute(() -> watchFruits(leastMillis, ruled.getAndSet(false) ? meter.millis() : fruitfulMillis));
+                    .execute(() -> watchFruits(
+                            leastMillis, mostMillis, ruled.getAndSet(false) ? meter.millis() : fruitfulMillis));
         }
     }
 

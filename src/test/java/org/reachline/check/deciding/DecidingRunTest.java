@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.cluster.protocol.TaskSpec;
@@ -99,15 +101,17 @@ class DecidingRunTest {
         assertThat(shownBytes).containsExactly(1_000L, 0L);
     }
 
-    @Test
-    void aRunThatMayGiveUpAnswersWithItsVerdictsOnceItFindsNoMoreAndIsNotWhole() {
+    @ParameterizedTest
+    @CsvSource({"PT0.2S, P1D", "P1D, PT0.2S"})
+    void aRunThatMayGiveUpAnswersWithItsVerdictsOnceItFindsNoMoreOrHasHadItsTimeAndIsNotWhole(
+            Duration least, Duration most) {
         DecidingRun run = runOf((board, _) -> {
             board.pass(SINGLE, new Ruling.Passed("by hand"));
             while (true) {
                 Interruption.poll();
             }
         });
-        run.giveUpWhenFruitless(Duration.ofMillis(200));
+        run.giveUpWhenFruitless(least, most);
 
         run.complete(() -> Answer.of(run.decide(PRESS), Source.PROVED));
 

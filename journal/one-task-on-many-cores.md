@@ -91,7 +91,17 @@ A way that is twice as fast and begins at 10 s overtakes only a count of over 20
 | After 20 s and 15 s | 16 to 20 | 62 to 75 | 13 to 17 | 7 to 14 | 28 to 30 |
 
 In the same runs the earlier setting was 0.6 to 2.3 s ahead of 0.6.0, and the new one is level with it or up to 1.3 s behind. So the help cost 20 processor seconds for one or two of wall time. What still exceeds 0.6.0 is the [deciders' trial](deciders-beside-a-count.md) and compiling it.
-The three slow revisions above were not run again. Their help now starts up to 5 s later.
+The help of the three slow revisions above now starts up to 5 s later.
+
+They were run again with 1380f431, three times, on nine workers and three members that were processes on one machine, each on a core of its own. Each cluster was new, and was warmed only by one medium line. Other cores were busy.
+
+| Revision | Seconds | Aim |
+|---|---|---|
+| 40 modes, 4 properties fail | **42, 39, 37** | 17 |
+| Eight modes, six properties | **49, 50, 45** | 42 |
+| 40 modes with wide windows, 3 fail | 49, 47, 49 | 60 |
+
+The counts, and the numbers of failing properties, were the known ones. Only the third meets its aim.
 
 ## What is left
 

@@ -12,6 +12,16 @@ One machine of 32 cores, an empty store, three runs each. All gave the same coun
 
 The first two rows were timed in turn, and the third later on a like machine, with other changes of that hour in between.
 
+**Measured last,** with 1380f431 and release 0.6.0 in turn on a quiet machine. The night is `modes.py --seed 1 --revisions 100 --scale full`, in one `check`. The seed of the rows above was not noted.
+
+| | Night, s | First answer, s | Median, s | Processor time, s |
+|---|---|---|---|---|
+| Release 0.6.0 | 85, 76, 83 | 37, 22, 27 | 60, 46, 53 | 1,785, 2,091, 2,425 |
+| 1380f431 | 64, 59, 56 | 20, 23, 20 | 32, 30, 29 | 1,708, 1,522, 1,457 |
+
+All six runs gave the same counts, violated invariants, verdicts and times. Two revisions have typing errors, and the median is that of the other 98. It counts from each revision's submission, up to about 3 s after the command began.
+The night and its processor time fell by over a quarter in the middle run. **The median is at half of the night, and misses the aim of a third.** A third would be 19 to 21 s, which is when the first answer comes.
+
 **Wrong guess:** that each revision has many tasks, and that all wait for their last. These revisions have properties of the whole graph, so each is *one* composition of about 20 s. The second row is within the noise.
 The order by jobs stays for models with many tasks, which a simulation holds to a median under 0.6 of the night. Counting a job's running tasks against it failed: on the medium line one revision then took 88 s of processor time in place of 9,
 probably because its composition waited behind all others while its hopeless search ran.

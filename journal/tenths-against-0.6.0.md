@@ -70,6 +70,19 @@ The earlier night took half the time in both releases, so it was another one, an
 Eight profiles of a line of three stations put two thirds of the difference in the compilers: 3,976 compilations for 3,813, of which 302 are optimised for 284. A quarter of the rest is packing the count for the store.
 The start cache is not the cause, since 576 classes load from outside it, for 581. Nor are the deciders or zones, which do not run. I found nothing there that a small change would win back.
 
+## Measured last
+
+Release 0.6.0 and 1380f431, on a machine of 32 cores.
+
+| Work | 0.6.0 | 1380f431 |
+|---|---|---|
+| [100 full revisions with 40 modes](short-revisions-first.md), three runs each in turn: wall; processor, s | 76–85; 1,790–2,420 | 56–64; 1,460–1,710 |
+| `compare.py --jobs 4`, once, on 8 cores beside two small clusters on others: the sum of 59 models, processor s | 381 | 410 |
+| Their geometric mean | 1 | **1.08** |
+
+Both releases gave all 59 known answers. No model is over the script's limit of 1.3 times and a second, but two are near it: `pallets_8` took 26.9 s for 20.3, and `pallets_7` 15.9 for 12.2.
+So the night is faster, and the single models still miss the aim.
+
 ## The JVM's options
 
 | Tried | Result |

@@ -72,6 +72,17 @@ The models were already read on all cores, but a client's serial collector stopp
 
 Two cores miss the aim of 5 s, since reading one model takes about 70 ms.
 
+With 1380f431, the 300 revisions of `generate night --largest 1e7 --seed 8` went to three members that had just started on other cores of the machine. All 300 jobs existed after each run.
+
+| Cores of `submit` | Members | Seconds |
+|---|---|---|
+| 24 | Eight cores in all, on a quiet machine | 5.6, 4.9, 5.9 |
+| 8 | Likewise | 5.8, 5.9, 7.3 |
+| 8 | One core each, with other work on other cores | 11.3, 7.9, 7.7 |
+| 2 | Likewise | 19.0, 13.6, 13.7 |
+
+**So only one run met the aim.** The 3.9 s above did not recur. The two were not timed in turn, so it is not known whether the build or the setting differs.
+
 ## Short checks by day
 
 120 uneven owners, three checks a second, five one-thread nodes on six cores, five such clusters at once.

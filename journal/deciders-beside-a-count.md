@@ -45,4 +45,14 @@ A model that wrote none of this looked for verdicts that the trial could cost.
 
 A model that timed the nights on machines saw the deciders hold one of three threads beside the count of `lines`, 34. Its timers are under 300 units, but for one of 14,922, and that one gave it a whole run in place of a trial.
 The line must now also have many long timers, by the rule that chooses zones. I timed it only against 0.6.0, and not against the build before. On six threads of a quiet machine it takes 81, 85 and 87 s for 91, 76 and 72, and 397 to 437 processor seconds for 313 to 359.
-So a quarter more processor time remains, of which the trial explains only a small part. I did not find the rest.
+I took the trial for a small part of that quarter. **That was wrong.** This line has 362 verdicts, and the trial found one now and then, so it never counted as fruitless.
+In a profile on an overloaded machine it had over half of all samples, and the check took twice as long as in 0.6.0. A trial now ends after 20 s of processor time, in which a factory line is decided.
+
+| In turn, on six threads of a quiet machine | Seconds | Processor seconds | Samples: the search | Compositions | Walks and proofs |
+|---|---|---|---|---|---|
+| 0.6.0 | 83, 64, 68 | 304, 269, 302 | 8,300 to 9,700 | 1,030 to 1,190 | 0 |
+| With that limit | 87, 83, 72 | 353, 375, 306 | 7,400 to 9,200 | 2,360 to 2,750 | 670 to 780 |
+
+The samples are of a second check that ran beside each. This was another machine than above, so the limit's gain alone is only known through 0.6.0: the median's excess fell from 34% to 17%.
+The search is no slower. A third of the excess is the trial, and two thirds are compositions, which now work over twice as long on this line. I suppose that is since they now take tasks with `anytime` windows, but I did not check that.
+The price of the limit: a large line in tenths whose count never ends shows its later verdicts only after five minutes, unless it has `--verdicts-only` or a time limit.

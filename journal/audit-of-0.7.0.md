@@ -33,14 +33,20 @@ Other work kept the machine at a load of 60 to 145 on 30 cores. Each run include
 |---|---|---|---|---|---|---|---|---|---|---|
 | 7101 | 011166c8 | 60, 45 and 60, of all 30 kinds | 43,455 | 1,247 (669, 11) | 55 | 17 of 60 | 799 | 3,978 | 0 | 48 |
 | 7102 | 70085b84 | 20, 0 and 0: kills, pauses, cut links and `TERM_COMPOSER` | 2,907 | 52 (48, 4) | 9 | 9 of 36 | 389 | 196 | 0 | 8 |
+| 7103 | d8ecef03 | 30, 21 and 30, of all 30 kinds | 21,095 | 1,236 (883, 6) | 27 | 7 of 38 | 437 | 4,248 | 0 | 26 |
 
 In 7101 each kind came four to six times, and `KILL_IN_RESIZE` 16 times. The other jobs were cancelled (456), unbounded (82), invalid (18) or stopped at a finding (11).
 Searches went on from a checkpoint 166 times, and 78 of those starts were held to the last one. The others had reuse, or followed damage that may have hit both copies. Thirteen searches were mended, in eight jobs, three of them of zones.
 The 55 jobs are counted from the logs. In 27 the result itself shows resumed states, 7 of them of zones. All six lost members were replaced, and all four drains ended. The median recovery took 8 s, and the slowest 45 s, of which 25 s went by until the last member listened.
 The oracle or the reference agreed on 172 random models, 6 revisions, 6 exports and 3,686 traces. The traces of the large and the long models went only through `replay`, which confirmed just the steps of 13.
 
+Yet another model made 7103 after the mends of the rollback, with the local answers of 011166c8. The load fell to under 10 while it was judged. The other jobs were cancelled (263), unbounded (38), invalid (25) or stopped at a finding (21).
+Searches went on from a checkpoint 60 times, and 41 starts were held to the last one. Twelve searches were mended. Three untimed ones were rolled back in place, with the tables of 3 of 4, 2 of 3 and 1 of 5 owners, and each ended with the local count.
+The third later began anew, after bits had been flipped in the stores. The audit counts a rollback as a start from a checkpoint, and no rule demands one.
+No node exited unasked. The median recovery took 4 s, and the slowest 18 s. The oracle agreed on 172 random models, 3 exports and 1,180 traces. The reference was not asked.
+
 **What they did not test.** No decided result had an `at_most`, so the rule on bounds has met only made-up records here.
-A composition went on from a partial count only in 7102, twice, and both times after `TERM`. The second build never had another format.
+A composition went on from a partial count twice in 7102, both times after `TERM`, and twice in 7103. The second build never had another format.
 
 **What they found,** both by reading the record and not by a rule:
 

@@ -262,3 +262,12 @@ A model that wrote none of these changes compared them with f9bb9e5d.
 
 Later, at 4a1cbea4 and 50e6b7b2, 212 of those that had passed ran again, with the last two of these. One showed: `explore-second-turn-to-words-loses-verdict` met its limit of 70 s.
 Side by side under load, its largest model took 71 and 79 processor seconds, against 71 and 97 at 011166c8, and 61 and 66 under 0.6.0. Every count was right.
+
+## A wiped disk that kept its register
+
+`GuardTest.aWipedDiskWaitsForTheOnlyHolder` failed once in a run of the suite on two cores: the catalog started by itself, from the right copy, where it should have waited for the operator. A model traced it.
+
+**The first guess was wrong.** I blamed a founder's stale list of members, and changed `Founder`. A second model showed that two other guards stop that race, and the change was taken back.
+The cause is in the test's set-up. A real node clears its register of birthmarks when it first uses a disk, and the test's members do not. Theirs accepts unmarked copies until they have caught up and marked their own.
+One that was stopped just before that took its newly formed copy for an original, so only a minority seemed wiped. Forcing that register gives the same log lines as the failure, at the same interval.
+The set-up now clears the register, as `cluster form` does. The assertions are unchanged.

@@ -270,18 +270,14 @@ final class Founder {
      * An acknowledged write lies on a majority. So it has reached the source, unless all of those members have lost their disks, or the source
      * is from before the last recovery.
      */
-    static boolean mayLackWrites(Holding source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
+    private static boolean mayLackWrites(Holding source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
         boolean isFirstSeed =
                 source.copy().wasNeverUsed() && !source.copy().group().equals(GroupId.NONE);
         Predicate<Peer> mayHaveLostWrites = member -> {
             CatalogRequest.Read.Reply reply = requireNonNull(replies.get(Group.addressOf(member)));
             return !reply.isOriginal() && !(isFirstSeed && isAsFormed(reply));
         };
-        // A newly formed member may found before it has heard the list of the source's holder.
-        Roster label = source.madeUnder();
-        boolean hasServed = roster.lineage().hasServed()
-                || (label != null && label.hasIdOf(roster) && label.lineage().hasServed());
-        return hasServed
+        return roster.lineage().hasServed()
                 && (source.isOfOtherCatalogThan(roster) || roster.group().hasMajority(mayHaveLostWrites));
     }
 

@@ -2,26 +2,16 @@ package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.MoreCollectors;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.CopyLabel;
-import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
-import org.reachline.catalog.protocol.Holding;
-import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.platform.transport.Peer;
-import org.reachline.platform.transport.Transport;
 
 /** Members that trusted their own disks, as plain Raft does, would lose an acknowledged write in each of these. */
 class GuardTest {
@@ -65,31 +55,6 @@ class GuardTest {
             group.start("a");
             group.recoverFromTheseDisks(group.peers());
             assertThat(group.get("job")).isEqualTo("new");
-        }
-    }
-
-    /** The holder's first answer may come just after a newly formed member has looked at its own list. */
-    @Test
-    void aFounderThatHasNotHeardThatTheCatalogHasServedStillWaitsForTheOperator() throws Exception {
-        try (TestGroup group = new TestGroup(root, 3)) {
-            bringBackAWipedDisk(group);
-            Roster asFormed = TestGroup.await(() -> group.standing("c").map(MemberStanding::roster));
-            group.start("a");
-            group.awaitRefusal(group.peers());
-            Transport founder = group.network.join("founder");
-
-            Map<Peer, CatalogRequest.Read.Reply> replies = TestGroup.await(() -> Optional.of(new CatalogRequest.Read(
-                                    asFormed)
-                            .sendToAll(
-                                    founder, Lists.transform(group.peers(), Group::addressOf), Duration.ofSeconds(5)))
-                    .filter(all -> all.size() == 3));
-            Holding source = replies.values().stream()
-                    .flatMap(reply -> reply.copies().stream())
-                    .filter(held -> held.copy().hasHadLeader())
-                    .collect(MoreCollectors.onlyElement());
-
-            assertThat(asFormed.lineage().hasServed()).isFalse();
-            assertThat(Founder.mayLackWrites(source, asFormed, replies)).isTrue();
         }
     }
 
@@ -161,6 +126,8 @@ class GuardTest {
         group.stop(group.names);
         group.wipe("b");
         group.wipe("c");
+        // As 'cluster form' does on an empty disk. Else the new copy may pass for an earlier release's original.
+        new CatalogFolder(group.folder("c")).marks().clear();
         CatalogMember.form(group.folder("c"), TestGroup.listing(group.peers()));
         group.start(List.of("b", "c"));
     }

@@ -3,6 +3,7 @@ package org.reachline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.MoreCollectors;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,51 @@ class SimulateCommandTest {
                 .containsPattern("1 +100ms..400ms +drill.sink\n +2 +0ms..400ms +switch dusk to Night")
                 .contains("Step 1, time 400ms: drill.sink  -drill.up +drill.down")
                 .containsPattern("1 +500ms..700ms +drill.snap\n +2 +2000ms +counter.count, drill.rise");
+    }
+
+    @Test
+    void takesEachSwitchByTheNameThatItLists() throws IOException {
+        String model = """
+                mode Outage = AllIn, Out[k in 1..2]  mode Recipe = Bread, Cake
+                module Oven { place p = 1  transition t : p[1, 1] -> p }
+                configuration Line[Outage, Recipe] { instance oven : Oven }
+                switch planned : any Recipe -> any Recipe keep all
+                switch cleared : any Recipe -> any Recipe
+                switch fail : AllIn -> any Outage
+                """;
+        List<String> listed = Pattern.compile("switch (\\S+) to ")
+                .matcher(simulate(model, "list").expect(0).out())
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+        assertThat(listed).contains("fail[Line[AllIn,Bread],Line[Out[2],Bread]]");
+        for (String name : listed) {
+            assertThat(simulate(model, "switch " + name).expect(0).out()).contains(name + " to ");
+        }
+        assertThat(simulate(model, "switch Line[Out[2], Bread]").expect(0).out())
+                .contains("to Line[Out[2],Bread]");
+        assertThat(simulate(model, "switch cleared").expect(0).out()).contains("cleared[");
+    }
+
+    @Test
+    void namesAWaitWithABlankOrACommaAsAWrongTime() throws IOException {
+        for (String step : List.of("fire drill.sink", "1", "switch dusk")) {
+            for (String wait : List.of("100 ms", "0,1s", "1,500ms", "1min 30s")) {
+                assertThat(simulate(DRILL, step + " after " + wait).expect(2).err())
+                        .contains("without blanks or commas, or 'latest', but got '" + wait + "'");
+            }
+        }
+    }
+
+    @Test
+    void aSeedWalksOnFromTheEndOfAScript() throws IOException {
+        String model = """
+                module Feeder { place parts = 9, fed  transition feed : parts[2, 3] -> fed  invariant room : fed <= 4 }
+                configuration Line { instance feeder : Feeder }
+                """;
+        simulate(model, "fire feeder.feed").expect(0);
+        assertThat(simulate(model, "fire feeder.feed", "--seed", "7").expect(1).out())
+                .contains("Step 5");
     }
 
     @Test
@@ -197,11 +244,13 @@ class SimulateCommandTest {
         return folder.resolve("drill.tnces");
     }
 
-    private CommandRun simulate(String model, String script) throws IOException {
-        return CommandRun.of(
-                "simulate",
-                Files.writeString(model(), model),
-                "--script",
-                Files.writeString(folder.resolve("script.txt"), script));
+    private CommandRun simulate(String model, String script, Object... options) throws IOException {
+        Object[] command = {
+            "simulate",
+            Files.writeString(model(), model),
+            "--script",
+            Files.writeString(folder.resolve("script.txt"), script)
+        };
+        return CommandRun.of(ObjectArrays.concat(command, options, Object.class));
     }
 }

@@ -7,6 +7,8 @@ import com.google.common.primitives.Longs;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.report.Wording;
@@ -29,13 +31,16 @@ record MoveRequest(
         SimulationView view, List<String> names, @Nullable String after) {
     private static final String LATEST = "latest";
 
-    static MoveRequest of(SimulationView view, List<String> words) {
-        int count = words.size();
-        boolean timed = count >= 2 && words.get(count - 2).equals("after");
-        List<String> names = timed ? words.subList(0, count - 2) : words;
+    /** A wait runs to the end of the line, so that one with a blank or a comma in it is named as a wrong time. */
+    private static final Pattern TIMED = Pattern.compile("(.*[\\s,])after\\s+((?:[0-9].*)|\\S+)");
+
+    static MoveRequest of(SimulationView view, String text) {
+        Matcher timed = TIMED.matcher(" " + text);
+        boolean isTimed = timed.matches();
+        List<String> names = Words.of(isTimed ? timed.group(1) : text);
         checkArgument(!names.isEmpty(), "say what to take; 'list' shows the choices");
         return new MoveRequest(
-                view, names.stream().map(InstancePaths::normalized).toList(), timed ? words.getLast() : null);
+                view, names.stream().map(InstancePaths::normalized).toList(), isTimed ? timed.group(2) : null);
     }
 
     Move byNumber(int number) {
@@ -48,13 +53,14 @@ record MoveRequest(
         return atItsMoment(List.of(choices.get(number - 1)));
     }
 
-    /** A switch may be named by its target. */
+    /** A switch may be named by its target, and one between modes by its statement. */
     Move switchByName() {
         Model model = view.run().model();
         List<Choice> open = view.run().choices(SimulationView.MOST_CHOICES).stream()
                 .filter(choice -> choice.earliest() instanceof Move.Reconfigure(long _, int index)
                         && Stream.of(
                                         model.switches().get(index).name(),
+                                        model.switches().get(index).name().replaceFirst("\\[.*", ""),
                                         model.configurations()
                                                 .get(model.switches().get(index).target())
                                                 .name())
@@ -152,7 +158,7 @@ record MoveRequest(
         checkArgument(
                 count != null && count >= 0,
                 "'after' takes %s, or 'latest', but got '%s'",
-                unit == null ? "a whole number" : "a multiple of " + unit,
+                unit == null ? "a whole number" : "a multiple of " + unit + ", without blanks or commas",
                 time);
         return count;
     }

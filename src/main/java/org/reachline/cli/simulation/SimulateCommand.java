@@ -93,7 +93,7 @@ public final class SimulateCommand implements Callable<Integer> {
         TraceFolder folder = traces == null ? null : TraceFolder.open(traces, inputs);
         SimulationView view = new SimulationView(run, spec.commandLine().getOut());
         long chosenSeed = Objects.requireNonNullElse(seed, 1L);
-        boolean walks = steps != null || (seed != null && script == null);
+        boolean walks = steps != null || seed != null;
         view.state(List.of());
         view.findings();
         if (script != null) {

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.Playback;
@@ -39,9 +38,6 @@ final class SimulationShell {
             WAIT is a time such as 350ms, a number of the model's units, or 'latest'.
             Without it, a step is taken as early as it can be. # starts a comment.""";
 
-    /** Words end at blanks and commas, but not within brackets. */
-    private static final Pattern WORD = Pattern.compile("(?:\\[[^]]*+]|[^\\s,])++");
-
     private static final Pattern COMMENT = Pattern.compile("(^|\\s)#.*");
 
     private final SimulatedRun run;
@@ -63,15 +59,14 @@ final class SimulationShell {
     /** Returns false if the line ends the session. Throws {@link IllegalArgumentException} if it is wrong. */
     boolean execute(String line) throws IOException {
         String text = COMMENT.matcher(line).replaceFirst("").strip();
-        List<String> words =
-                WORD.matcher(text).results().map(MatchResult::group).toList();
+        List<String> words = Words.of(text);
         if (words.isEmpty()) {
             return true;
         }
         String command = words.getFirst();
         List<String> rest = words.subList(1, words.size());
-        String file =
-                CharMatcher.is('"').trimFrom(text.substring(command.length()).strip());
+        String arguments = text.substring(text.indexOf(command) + command.length());
+        String file = CharMatcher.is('"').trimFrom(arguments.strip());
         Step before = run.last();
         switch (command) {
             case "quit", "exit" -> {
@@ -80,8 +75,8 @@ final class SimulationShell {
             case "help" -> HELP.lines().forEach(view::print);
             case "list" -> view.choices();
             case "state" -> view.state(rest);
-            case "fire" -> take(MoveRequest.of(view, rest).stepByNames());
-            case "switch" -> take(MoveRequest.of(view, rest).switchByName());
+            case "fire" -> take(MoveRequest.of(view, arguments).stepByNames());
+            case "switch" -> take(MoveRequest.of(view, arguments).switchByName());
             case "walk" -> view.walk(count(command, rest), seeds.nextLong());
             case "undo" -> {
                 run.undo(count(command, rest));
@@ -95,7 +90,7 @@ final class SimulationShell {
                         number != null,
                         "'%s' is no command; 'help' lists them",
                         Excerpts.of(command, Limit.NAME_LENGTH.maximum()));
-                take(MoveRequest.of(view, words).byNumber(number));
+                take(MoveRequest.of(view, text).byNumber(number));
             }
         }
         if (listing && !run.last().equals(before)) {

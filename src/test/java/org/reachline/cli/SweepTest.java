@@ -111,6 +111,13 @@ class SweepTest {
     @CsvSource(delimiter = '|', textBlock = """
             5..4          | must rise
             1..5:0        | must rise
+            3,300ms       | one value with a comma in it, or several
+            0,5s          | one value with a comma in it, or several
+            2,3,4s        | one value with a comma in it, or several
+            1,000         | one value with a comma in it, or several
+            1s,050ms      | one value with a comma in it, or several
+            1..2s:1s      | mixes times with bare numbers
+            1s..2s:100    | mixes times with bare numbers
             1..           | --set takes
             1,,2          | --set takes
             0..2000000000 | more than 10,000

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,10 +24,17 @@ import org.reachline.model.language.syntax.Numeral;
 record ValueList(String setting, List<Range> ranges) {
     private static final Pattern RANGE = Pattern.compile("(.*?)(?:\\.\\.(.*?)(?::(.*))?)?", Pattern.DOTALL);
 
+    private static final Pattern PADDED = Pattern.compile("0[0-9]");
+
     /** A single value has no end. */
-    private record Range(String from, @Nullable String to, String step) {
+    private record Range(
+            String from, @Nullable String to, @Nullable String step) {
+        Stream<String> values() {
+            return Stream.of(from, to, step).filter(Objects::nonNull);
+        }
+
         boolean hasTimes() {
-            return Stream.of(from, to, step).anyMatch(value -> value != null && ClockUnit.isTime(value));
+            return values().anyMatch(ClockUnit::isTime);
         }
     }
 
@@ -39,9 +47,28 @@ record ValueList(String setting, List<Range> ranges) {
             ranges.add(new Range(
                     value(parts.group(1), setting),
                     parts.group(2) == null ? null : value(parts.group(2), setting),
-                    parts.group(3) == null ? "1" : value(parts.group(3), setting)));
+                    parts.group(3) == null ? null : value(parts.group(3), setting)));
         }
+        requireOneReading(ranges, setting);
         return new ValueList(setting, ranges);
+    }
+
+    /** Reports group digits with commas, as in {@code 3,300ms}, and many write a decimal comma. */
+    private static void requireOneReading(List<Range> ranges, String setting) {
+        boolean hasTimes = ranges.stream().anyMatch(Range::hasTimes);
+        for (Range range : ranges) {
+            boolean startsAtZero = range.to() != null && range.from().equals("0");
+            boolean isBare = range.values().skip(startsAtZero ? 1 : 0).anyMatch(value -> !ClockUnit.isTime(value));
+            boolean isPadded = ranges.size() > 1 && PADDED.matcher(range.from()).lookingAt();
+            checkArgument(
+                    ranges.size() == 1 || !(isPadded || (hasTimes && isBare)),
+                    "--set %s could be one value with a comma in it, or several; write one value as in 3300ms or 1.5s, and several as in 3ms,300ms",
+                    setting);
+            checkArgument(
+                    !(hasTimes && isBare),
+                    "--set %s mixes times with bare numbers, which would count as the model's units; write each as a time",
+                    setting);
+        }
     }
 
     private static String value(String text, String setting) {
@@ -78,7 +105,7 @@ record ValueList(String setting, List<Range> ranges) {
         ClockUnit unit = range.hasTimes() ? ModelReader.unit(model.get()) : null;
         long from = units(range.from(), unit, model);
         long to = units(range.to(), unit, model);
-        long step = units(range.step(), unit, model);
+        long step = range.step() == null ? 1 : units(range.step(), unit, model);
         checkArgument(from <= to && step > 0, "a range must rise, by a step above 0, but --set got '%s'", setting);
         return LongStream.iterate(from, value -> value <= to, value -> value + step)
                 .mapToObj(value -> ClockUnit.format(value, unit));

@@ -46,6 +46,7 @@ final class Obligations {
                     var properties,
                     var outputReadings,
                     /* assumptions: see NewAssumptions */ var _,
+                    /* idle lines: findings */ var _,
                     /* unread tool data: undecided */ var _) ->
                 new ObligationSet(Streams.concat(
                         // Bounds are compared as numbers of units.

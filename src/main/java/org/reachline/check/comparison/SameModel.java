@@ -65,8 +65,10 @@ final class SameModel {
                     var properties,
                     /* output readings: in the claims */ var _,
                     var assumptions,
+                    var idleLines,
                     /* unread tool data: undecided */ var _) -> {
                 form.label(model.initial(), "unit " + model.unit());
+                idleLines.forEach(line -> form.label(model.initial(), "idle " + line.name()));
                 properties.forEach(form::add);
                 requiredEvents.forEach(form::add);
                 labelOpenInputs(openInputs, side, form);

@@ -267,6 +267,7 @@ public final class ModelReader {
                 builder.properties(model, query == null ? null : expansion.query(query)),
                 builder.outputReadings(),
                 builder.assumptions(),
+                expansion.idleLines(),
                 List.of());
     }
 

@@ -9,6 +9,7 @@ import org.reachline.model.language.pnml.UnreadToolData;
 import org.reachline.model.language.text.Assumption;
 import org.reachline.model.language.text.DroppedInvariant;
 import org.reachline.model.language.text.FindingRules;
+import org.reachline.model.language.text.IdleLine;
 import org.reachline.model.language.text.OpenInput;
 import org.reachline.model.language.text.OutputReading;
 import org.reachline.model.language.text.RequiredEvent;
@@ -33,6 +34,7 @@ public record ParsedModel(
         List<Property> properties,
         List<OutputReading> outputReadings,
         List<Assumption> assumptions,
+        List<IdleLine> idleLines,
         List<UnreadToolData> unreadToolData) {
     public ParsedModel {
         assumptions = List.copyOf(assumptions);
@@ -62,6 +64,7 @@ public record ParsedModel(
                 others,
                 outputReadings,
                 assumptions,
+                idleLines,
                 unreadToolData);
     }
 
@@ -80,6 +83,7 @@ public record ParsedModel(
                 Map.of(),
                 FindingRules.DEFAULT,
                 properties,
+                List.of(),
                 List.of(),
                 List.of(),
                 unreadToolData);

@@ -102,6 +102,7 @@ final class Selection {
                 properties,
                 whole.outputReadings(),
                 whole.assumptions(),
+                whole.idleLines(),
                 whole.unreadToolData());
     }
 

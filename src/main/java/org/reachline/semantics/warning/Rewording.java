@@ -23,6 +23,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Property;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.IdleLine;
 import org.reachline.model.language.text.OpenInput;
 import org.reachline.model.language.text.UnkeptInstance;
 import org.reachline.semantics.warning.Warning.Subject;
@@ -79,7 +80,12 @@ public final class Rewording {
     private boolean isNamed(Subject subject) {
         return subject.configuration() != null
                 || properties.containsKey(subject.name())
-                || declarations.get().containsKey(subject.name());
+                || declarations.get().containsKey(subject.name())
+                || idleLines(subject).findAny().isPresent();
+    }
+
+    private Stream<IdleLine> idleLines(Subject subject) {
+        return parsed.idleLines().stream().filter(line -> line.name().equals(subject.name()));
     }
 
     private Stream<Warning> aboutNamed(Warning warning, List<Subject> subjects) {
@@ -103,6 +109,7 @@ public final class Rewording {
                 subjects.stream()
                         .flatMap(subject ->
                                 SelfAnswers.of(parsed.model(), properties.get(subject.name()), _ -> true).stream());
+            case NO_EFFECT -> subjects.stream().flatMap(this::idleLines).map(Warnings::noEffectWarning);
             case EXECUTION_RULES -> subjects.stream().map(_ -> warning);
             case ZERO_TIME_CYCLE, TIME_LOCK_UNDECIDED ->
                 subjects.isEmpty() ? Stream.empty() : Stream.of(inConfigurations(warning, subjects));

@@ -65,7 +65,8 @@ public record Warning(Kind kind, Location location, String message, List<Subject
         NOT_KEPT,
         ABSENT_PLACE,
         ANSWERS_ITSELF,
-        EXECUTION_RULES;
+        EXECUTION_RULES,
+        NO_EFFECT;
 
         /** Returns what waives warnings of this kind. */
         public Allowance allowance() {

@@ -23,7 +23,9 @@ import org.reachline.model.Property;
 import org.reachline.model.ReactionNames;
 import org.reachline.model.Transition;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.FindingRules;
+import org.reachline.model.language.text.IdleLine;
 import org.reachline.model.language.text.OpenInput;
 import org.reachline.model.language.text.UnkeptInstance;
 import org.reachline.model.task.Share;
@@ -76,6 +78,9 @@ public final class Warnings {
                         warnings.unconnected(parsed.openInputs()),
                         ZeroTimeCycles.find(
                                 parsed.model(), shares, warnings.enteredAndJudged(Kind.ZERO_TIME_CYCLE), sample),
+                        parsed.findingRules().allows(Allowance.NO_EFFECT)
+                                ? List.<Warning>of()
+                                : Lists.transform(parsed.idleLines(), Warnings::noEffectWarning),
                         KeepWarnings.of(parsed.model(), notKept),
                         warnings.absentPlaces(parsed.properties()),
                         SelfAnswers.of(
@@ -153,6 +158,10 @@ public final class Warnings {
                                 Phrases.list(names, "and"),
                                 input.event() ? "never occurs" : "is always false"),
                 names.stream().map(name -> new Subject(input.path(), name)).toList());
+    }
+
+    static Warning noEffectWarning(IdleLine line) {
+        return new Warning(Kind.NO_EFFECT, line.location(), line.message(), List.of(new Subject(line.name(), null)));
     }
 
     private List<Warning> neverEntered() {

@@ -16,6 +16,7 @@ import org.reachline.model.language.syntax.Numeral;
 import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.Reference;
 import org.reachline.model.language.syntax.Scope;
+import org.reachline.model.language.text.UnitChecker;
 
 /**
  * A site with the values of the loops around a piece of text.
@@ -79,16 +80,29 @@ record Bindings(Site site, @Nullable Variable innermost) implements Scope {
         Index index = number instanceof Reference name
                 ? variable(name.text()).orElseGet(() -> site.valueOf(name.first()))
                 : Index.of(number(number));
-        if (site.model.unit() != null && number.terms().anyMatch(this::isTime)) {
+        if (dimension(number) == Numeral.Dimension.TIME) {
             throw new ModelException(number.location(), "this is a time, but an index is a plain number");
         }
         return index;
     }
 
-    private boolean isTime(Operand term) {
-        return !(term instanceof Reference name
-                        && (variable(name.text()).isPresent() || site.hasParameter(name.first())))
-                && site.model.constants.isTime(term);
+    @Override
+    public Numeral.Dimension dimension(Operand number) {
+        return UnitChecker.dimension(
+                number,
+                name -> variable(name.text()).isPresent() || site.hasParameter(name)
+                        ? Numeral.Dimension.COUNT
+                        : site.constants.dimension(name));
+    }
+
+    @Override
+    public List<Index> range(Operand first, Operand last, Location dots) {
+        return site.model.ranges.valuesOf(first, last, this, dots);
+    }
+
+    @Override
+    public void noteVariableInFormula(Name variable) {
+        site.variablesInFormulas.putIfAbsent(variable.text(), variable);
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,6 @@ import org.reachline.model.language.syntax.DeclaredName;
 import org.reachline.model.language.syntax.Index;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
-import org.reachline.model.language.syntax.Scope;
 import org.reachline.model.language.syntax.Statement;
 import org.reachline.model.language.syntax.Template;
 import org.reachline.model.language.text.DependencyOrder;
@@ -30,12 +30,14 @@ final class Configurations {
      * One configuration.
      *
      * @param modes for each of its indices the name of the mode that it is a value of, or "" if it is none
+     * @param sizes the constants that its brackets and the name of its base have read
      */
     record Entry(
             DeclaredName.Element element,
             List<String> modes,
             @Nullable Name base,
-            Statement.Configuration statement) {
+            Statement.Configuration statement,
+            Map<String, Site.Size> sizes) {
         Name name() {
             return element.name();
         }
@@ -45,15 +47,18 @@ final class Configurations {
     private final Map<String, Entry> entries = new LinkedHashMap<>();
     private final ListMultimap<String, String> byArray = ArrayListMultimap.create();
     private final ListMultimap<String, String> byModeValue = ArrayListMultimap.create();
+    private final Set<String> usedModes = new HashSet<>();
+    private final Map<String, SetLines> setLines = new HashMap<>();
     private final Map<String, Site> sites = new LinkedHashMap<>();
 
     Configurations(ExpandedText model) {
         this.model = model;
     }
 
-    void declare(Statement.Configuration statement, Scope scope) {
+    void declare(Statement.Configuration statement, Bindings scope) {
+        Site head = Site.outsideModules(model, model.top.constants);
         Template<Name> base = statement.base();
-        for (DeclaredName.Element element : statement.name().elements(scope, statement.length())) {
+        for (DeclaredName.Element element : statement.name().elements(scope.at(head), statement.length())) {
             Name name = element.name();
             model.types.modeValue(name).ifPresent(value -> {
                 throw name.repeats(value.name());
@@ -64,8 +69,10 @@ final class Configurations {
                 modes.add(value.map(one -> one.type().name().text()).orElse(""));
                 value.ifPresent(_ -> byModeValue.put(index.text(), name.text()));
             }
+            usedModes.addAll(modes);
             Entry earlier = entries.put(
-                    name.text(), new Entry(element, modes, base == null ? null : base.in(element.scope()), statement));
+                    name.text(),
+                    new Entry(element, modes, base == null ? null : base.in(element.scope()), statement, head.sizes));
             if (earlier != null) {
                 throw name.repeats(earlier.name());
             }
@@ -79,6 +86,14 @@ final class Configurations {
 
     Optional<Entry> find(String name) {
         return Optional.ofNullable(entries.get(name));
+    }
+
+    boolean hasMode(String mode) {
+        return usedModes.contains(mode);
+    }
+
+    boolean hasModeValue(String value) {
+        return byModeValue.containsKey(value);
     }
 
     Collection<Entry> all() {
@@ -135,51 +150,44 @@ final class Configurations {
 
     private Declaration.Configuration writeOut(Entry entry) {
         Name base = entry.base();
-        Map<String, Member.Assignment> assignments =
-                new LinkedHashMap<>(base == null ? Map.of() : siteOf(base.text()).constants.assignments);
-        assignments.putAll(ownAssignments(entry));
-        model.budget.spend(assignments.size(), entry.name().location());
-        Site site = Site.outsideModules(
-                model, assignments.isEmpty() ? model.top.constants : new ConstantCache(model, assignments));
+        List<SetLines.Line> own = new ArrayList<>();
+        for (Index index : entry.element().indices()) {
+            valueAt(index, entry.name()).ifPresent(value -> own.addAll(value.assignments()));
+        }
+        requireOneReadingOfName(entry, own);
+        own.addAll(SetLines.linesOf(entry.statement().assignments(), entry.element()));
+        SetLines lines = (base == null ? SetLines.NONE : requireNonNull(setLines.get(base.text()))).replacedBy(own);
+        setLines.put(entry.name().text(), lines);
+        Site site = Site.outsideModules(model, lines.constants(model, entry.name()));
+        for (Statement.Assignment line : site.constants.assignments.values()) {
+            if (model.constants.find(line.constant(), site.constants).isEmpty()) {
+                throw line.constant().unknown("constant", model.constantNames());
+            }
+        }
         if (base != null) {
             Map<String, Site.Size> inherited = siteOf(base.text()).sizes;
             requireSameSizes(inherited, entry.name(), site, "configuration " + base + " declares; make it a mode");
             site.sizes.putAll(inherited);
         }
         sites.put(entry.name().text(), site);
-        List<Member> members = new ArrayList<>(assignments.values());
+        List<Member> members = new ArrayList<>(site.constants.ownDefinitions());
         members.addAll(
                 entry.statement().members().in(((Bindings) entry.element().scope()).at(site)));
         return new Declaration.Configuration(entry.name(), base, members);
     }
 
-    /** Returns those of its modes and its own {@code set} lines. No two may set one constant, since neither comes first. */
-    private Map<String, Member.Assignment> ownAssignments(Entry entry) {
-        List<Member.Assignment> lines = new ArrayList<>();
-        for (Index index : entry.element().indices()) {
-            valueAt(index, entry.name()).ifPresent(value -> lines.addAll(value.assignments()));
+    /** The brackets say which configurations there are, so they are read before any mode holds. */
+    private void requireOneReadingOfName(Entry entry, List<SetLines.Line> ofModes) {
+        if (entry.sizes().isEmpty()) {
+            return;
         }
-        lines.addAll(entry.statement().assignments().in(entry.element().scope()));
-        Map<String, Member.Assignment> own = new LinkedHashMap<>();
-        for (Member.Assignment line : lines) {
-            requireConstant(line);
-            Member.Assignment earlier = own.put(line.constant().text(), line);
-            if (earlier != null) {
-                throw line.constant()
-                        .error("%s is set twice in %s, first at %s"
-                                .formatted(
-                                        line.constant(),
-                                        entry.name(),
-                                        earlier.constant().location()));
-            }
-        }
-        return own;
-    }
-
-    void requireConstant(Member.Assignment line) {
-        if (model.constants.find(line.constant()).isEmpty()) {
-            throw line.constant().unknown("constant", model.constantNames());
-        }
+        ConstantCache constants = SetLines.NONE.replacedBy(ofModes).constants(model, entry.name());
+        constants.firstChanged(entry.sizes()).ifPresent(size -> {
+            throw size.use()
+                    .error(
+                            "%s could be the top level's %s or the %s that the modes of %s give it; use a constant here that no mode sets"
+                                    .formatted(size.use(), size.value(), constants.of(size.use()), entry.name()));
+        });
     }
 
     /** A module is written out once for all configurations, so none may change a constant that has shaped it. */
@@ -188,20 +196,17 @@ final class Configurations {
                 sizes, requireNonNull(entries.get(name)).name(), site, "a module declares; pass it as an argument"));
     }
 
-    private void requireSameSizes(Map<String, Site.Size> sizes, Name configuration, Site site, String whose) {
-        model.budget.spend(sizes.size(), configuration.location());
-        for (Site.Size size : sizes.values()) {
-            if (site.constants.of(size.use()) != size.value()) {
-                throw configuration.error("%s gives %s another value, but at %s that decides what %s"
-                        .formatted(configuration, size.use(), size.use().location(), whose));
-            }
-        }
+    private static void requireSameSizes(Map<String, Site.Size> sizes, Name configuration, Site site, String whose) {
+        site.constants.firstChanged(sizes).ifPresent(size -> {
+            throw configuration.error("%s gives %s another value, but at %s that decides what %s"
+                    .formatted(configuration, size.use(), size.use().location(), whose));
+        });
     }
 
     /** Refuses a value from outside the text that every configuration replaces, since it would silently change none. */
     void checkValuesAreUsed(Set<String> replaced) {
         for (String constant : replaced) {
-            List<Member.Assignment> lines = sites.values().stream()
+            List<Statement.Assignment> lines = sites.values().stream()
                     .flatMap(site -> Stream.ofNullable(site.constants.assignments.get(constant)))
                     .toList();
             if (!lines.isEmpty() && lines.size() == sites.size()) {

@@ -1,6 +1,7 @@
 package org.reachline.model.language.expansion;
 
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,46 +9,101 @@ import java.util.Optional;
 import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Numeral;
 import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.Reference;
+import org.reachline.model.language.syntax.Statement;
+import org.reachline.model.language.text.UnitChecker;
 
-/** The values of the constants at the top level, or in one configuration, as far as loops and indices need them. Not thread-safe. */
+/**
+ * The values of the constants at the top level, or in one configuration. All that a definition reads, its indices too, has the value
+ * that it has here. Not thread-safe.
+ */
 final class ConstantCache {
     private final ExpandedText model;
 
     /** The definitions that replace those of the top level, by their constant. */
-    final Map<String, Member.Assignment> assignments;
+    final Map<String, Statement.Assignment> assignments;
 
-    private final Map<String, Integer> known = new HashMap<>();
+    private final Map<String, Numeral> known = new HashMap<>();
 
-    ConstantCache(ExpandedText model, Map<String, Member.Assignment> assignments) {
+    ConstantCache(ExpandedText model, Map<String, Statement.Assignment> assignments) {
         this.model = model;
         this.assignments = assignments;
     }
 
     /** Returns the number that a constant or the value of an enumeration stands for. */
     int of(Name name) {
-        Integer value = known.get(name.text());
-        if (value == null) {
-            Optional<Member.Assignment> definition = model.constants.find(name);
-            if (definition.isEmpty()) {
-                return model.types.position(name);
+        return numeral(name).value();
+    }
+
+    Numeral.Dimension dimension(Name name) {
+        return isConstant(name) ? numeral(name).dimension() : Numeral.Dimension.COUNT;
+    }
+
+    boolean isConstant(Name name) {
+        return assignments.containsKey(name.text())
+                || model.constants.find(name, this).isPresent();
+    }
+
+    /** Returns the first of some constants that has another value here. Those after it may not exist here. */
+    Optional<Site.Size> firstChanged(Map<String, Site.Size> sizes) {
+        for (Site.Size size : sizes.values()) {
+            model.budget.spend(1, size.use().location());
+            if (of(size.use()) != size.value()) {
+                return Optional.of(size);
             }
-            Operand number =
-                    assignments.getOrDefault(name.text(), definition.get()).value();
-            value = model.inProgress.enter("constant", name, 1, () -> evaluate(number));
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the definitions that are not the top level's: those that are set, and those whose indices or positions follow from them. */
+    List<Member.Assignment> ownDefinitions() {
+        if (assignments.isEmpty()) {
+            return List.of();
+        }
+        List<Member.Assignment> own = new ArrayList<>();
+        assignments.values().forEach(line -> own.add(writeOut(line)));
+        Iterables.addAll(
+                own,
+                Iterables.filter(
+                        model.constants.changedIn(this),
+                        line -> !assignments.containsKey(line.constant().text())));
+        own.addAll(model.types.positionsChangedIn(this));
+        return own;
+    }
+
+    private Member.Assignment writeOut(Statement.Assignment line) {
+        return line.in(((Bindings) line.scope()).at(Site.outsideModules(model, this)));
+    }
+
+    private Numeral numeral(Name name) {
+        Numeral value = known.get(name.text());
+        if (value == null) {
+            if (!isConstant(name)) {
+                return new Numeral(model.types.position(name, this), name.location());
+            }
+            value = model.inProgress.enter("constant", name, 1, () -> evaluate(definition(name)));
             known.put(name.text(), value);
         }
         return value;
     }
 
+    private Operand definition(Name constant) {
+        Statement.Assignment line = assignments.get(constant.text());
+        return (line == null ? model.constants.find(constant, this).orElseThrow() : writeOut(line)).value();
+    }
+
     /** The names come first, so that the stack never holds the parentheses of several definitions. */
-    private int evaluate(Operand number) {
+    private Numeral evaluate(Operand number) {
         List<Operand> terms = number.terms().toList();
         model.budget.spend(terms.size(), number.location());
         for (Reference name : Iterables.filter(terms, Reference.class)) {
             var _ = of(name.first());
         }
-        return Arithmetic.evaluate(number, this::of);
+        return new Numeral(
+                Arithmetic.evaluate(number, this::of),
+                number.location(),
+                UnitChecker.dimension(number, this::dimension));
     }
 }

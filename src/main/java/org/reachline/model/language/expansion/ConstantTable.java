@@ -1,28 +1,29 @@
 package org.reachline.model.language.expansion;
 
-import java.util.ArrayList;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Numeral;
-import org.reachline.model.language.syntax.Operand;
-import org.reachline.model.language.syntax.Reference;
 import org.reachline.model.language.syntax.Statement;
 
-/** The definitions of a model's constants. An array's indices may use other constants, so each is written out when first needed. */
+/** The definitions of a model's constants, as the top level or a configuration reads their indices. */
 final class ConstantTable {
     private final ExpandedText model;
     private final Map<String, Integer> replaced;
-    private final Map<String, List<Statement.Constant>> byArray = new LinkedHashMap<>();
-    private final Map<String, Map<String, Member.Assignment>> written = new HashMap<>();
-
-    /** Whether each constant that was asked about is a time. */
-    private final Map<String, Boolean> times = new HashMap<>();
+    private final ListMultimap<String, Statement.Constant> byArray =
+            MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    private final Map<String, Shaped<Map<String, Member.Assignment>>> written = new HashMap<>();
+    private final Supplier<List<Shaped<Map<String, Member.Assignment>>>> varying = Suppliers.memoize(
+            () -> arrays().stream().map(this::elements).filter(Shaped::varies).toList());
 
     ConstantTable(ExpandedText model, Map<String, Integer> replaced) {
         this.model = model;
@@ -30,7 +31,7 @@ final class ConstantTable {
     }
 
     void declare(Statement.Constant constant) {
-        byArray.computeIfAbsent(constant.array().text(), _ -> new ArrayList<>()).add(constant);
+        byArray.put(constant.array().text(), constant);
     }
 
     /** Returns the names of those whose values come from outside the text. */
@@ -38,24 +39,14 @@ final class ConstantTable {
         return replaced.keySet();
     }
 
-    Optional<Member.Assignment> find(Name name) {
-        return Optional.ofNullable(elements(name.array()).get(name.text()));
-    }
-
-    /** Whether a term is a time, or a constant that is defined by one. */
-    boolean isTime(Operand term) {
-        if (!(term instanceof Reference name)) {
-            return term instanceof Numeral numeral && numeral.dimension() == Numeral.Dimension.TIME;
+    /** An element that only the top level's ranges have keeps its definition everywhere, since modules and bases may name it. */
+    Optional<Member.Assignment> find(Name name, ConstantCache constants) {
+        if (!byArray.containsKey(name.array())) {
+            return Optional.empty();
         }
-        // The first entry ends a cycle of definitions.
-        if (times.putIfAbsent(name.text(), false) == null) {
-            times.put(
-                    name.text(),
-                    find(name.first()).stream()
-                            .flatMap(constant -> constant.value().terms())
-                            .anyMatch(this::isTime));
-        }
-        return times.getOrDefault(name.text(), false);
+        Shaped<Map<String, Member.Assignment>> array = elements(name.array());
+        return Optional.ofNullable(array.in(constants).written().get(name.text()))
+                .or(() -> Optional.ofNullable(array.atTopLevel().written().get(name.text())));
     }
 
     /** Returns the names without indices. */
@@ -63,30 +54,35 @@ final class ConstantTable {
         return byArray.keySet();
     }
 
+    /** Returns the definitions of the top level. */
     List<Member.Assignment> all() {
-        return byArray.keySet().stream()
-                .flatMap(array -> elements(array).values().stream())
+        return arrays().stream()
+                .flatMap(array -> elements(array).atTopLevel().written().values().stream())
                 .toList();
     }
 
-    private Map<String, Member.Assignment> elements(String array) {
-        List<Statement.Constant> lines = byArray.get(array);
-        if (lines == null) {
-            return Map.of();
-        }
-        Map<String, Member.Assignment> elements = written.get(array);
-        if (elements == null) {
-            elements = model.inProgress.enter(
-                    "an index of", lines.getFirst().array(), InProgress.WITH_BRACKETS, () -> writeOut(lines));
-            written.put(array, elements);
-        }
-        return elements;
+    /** Returns those that a configuration's constants write out in another way. */
+    List<Member.Assignment> changedIn(ConstantCache constants) {
+        return varying.get().stream()
+                .filter(array -> array.differsIn(constants))
+                .flatMap(array -> array.in(constants).written().values().stream()
+                        .filter(line -> !line.equals(
+                                array.atTopLevel().written().get(line.constant().text()))))
+                .toList();
     }
 
-    private Map<String, Member.Assignment> writeOut(List<Statement.Constant> lines) {
+    private Shaped<Map<String, Member.Assignment>> elements(String array) {
+        List<Statement.Constant> lines = byArray.get(array);
+        return written.computeIfAbsent(
+                array,
+                _ -> new Shaped<>(model, "an index of", lines.getFirst().array(), scope -> writeOut(lines, scope)));
+    }
+
+    private Map<String, Member.Assignment> writeOut(List<Statement.Constant> lines, Bindings scope) {
         Map<String, Member.Assignment> elements = new LinkedHashMap<>();
         for (Statement.Constant line : lines) {
-            for (Member.Assignment element : line.elements().in(model.top.scope())) {
+            for (Statement.Assignment assignment : line.elements().in(scope)) {
+                Member.Assignment element = assignment.in(assignment.scope());
                 Name name = element.constant();
                 Integer value = replaced.get(name.text());
                 Member.Assignment earlier = elements.put(

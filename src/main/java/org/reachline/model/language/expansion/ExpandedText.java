@@ -19,11 +19,14 @@ import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.PropertyParser;
 import org.reachline.model.language.syntax.Statement;
+import org.reachline.model.language.text.IdleLine;
 
 /** One model's text, written out. Throws {@link ModelException} at the first mistake. Not thread-safe. */
 public final class ExpandedText {
     final LimitedTotal budget = new LimitedTotal(Limit.EXPANSION);
     final InProgress inProgress = new InProgress();
+    final IdleLines idleLines = new IdleLines();
+    final Ranges ranges = new Ranges(idleLines);
     final Types types = new Types(this);
     final ConstantTable constants;
     final ModuleVariants modules = new ModuleVariants(this);
@@ -129,6 +132,11 @@ public final class ExpandedText {
                             declarations.add(new Declaration.Setting(new Name("initial", first.location()), first)));
         }
         return declarations;
+    }
+
+    /** Returns what the text says without any effect. The {@link #declarations} must have been made. */
+    public List<IdleLine> idleLines() {
+        return idleLines.all(types.modes(), configurations);
     }
 
     /** Reads a query as if it stood at the top level. The {@link #declarations} must have been made. */

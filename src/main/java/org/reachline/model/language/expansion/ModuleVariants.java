@@ -89,13 +89,14 @@ final class ModuleVariants {
         for (int position = 0; position < parameters.size(); position++) {
             String parameter = parameters.get(position).text();
             if (sizeNames.get().containsEntry(name.text(), parameter)) {
-                values.put(parameter, scope.index(arguments.get(position)));
+                Operand argument = arguments.get(position);
+                values.put(parameter, new Index(scope.index(argument).text(), scope.number(argument)));
             }
         }
         String variant = values.isEmpty()
                 ? name.text()
                 : values.entrySet().stream()
-                        .map(value -> value.getKey() + "=" + value.getValue().text())
+                        .map(value -> value.getKey() + "=" + textOf(value.getValue(), name))
                         .collect(Collectors.joining(",", name.text() + "(", ")"));
         Limit.NAME_LENGTH.check(variant.length(), name.location());
         if (requested.add(variant)) {
@@ -103,6 +104,13 @@ final class ModuleVariants {
             pending.add(new Variant(new Name(variant, module.name().location()), module, values));
         }
         return new Name(variant, name.location());
+    }
+
+    /** The variant depends on a value's position as well as on its name. */
+    private String textOf(Index size, Name module) {
+        return size.isNamed() && model.types.needsPosition(size, module.location())
+                ? size.text() + ":" + size.number()
+                : size.text();
     }
 
     /** Call it once the configurations have been written out. */
@@ -130,6 +138,7 @@ final class ModuleVariants {
         members.addAll(module.members().in(site.scope()));
         site.checkConditions();
         rejectHiddenNames(module.conditions(), members);
+        rejectHiddenPlaces(site.variablesInFormulas, members);
         site.sizes.forEach(sizes::putIfAbsent);
         return new Declaration.ModuleType(variant.name(), members);
     }
@@ -146,6 +155,16 @@ final class ModuleVariants {
                             || member instanceof Member.Invariant
                             || member instanceof Member.LocalProperty)) {
                 throw member.name().repeats(condition);
+            }
+        }
+    }
+
+    private static void rejectHiddenPlaces(Map<String, Name> variables, List<Member> members) {
+        for (Member.Place place : Iterables.filter(members, Member.Place.class)) {
+            Name variable = variables.get(place.name().text());
+            if (variable != null) {
+                throw variable.error("%s could be the loop's variable or the place at %s; rename the variable"
+                        .formatted(variable, place.name().location()));
             }
         }
     }

@@ -20,6 +20,9 @@ final class Site {
     /** The value of each constant that has decided what is declared here, and where it first did. */
     final Map<String, Size> sizes = new LinkedHashMap<>();
 
+    /** The loop variables that a formula has read as numbers, by their name. */
+    final Map<String, Name> variablesInFormulas = new HashMap<>();
+
     /** Those of a module's parameters that may decide what it declares. */
     private final Map<String, Index> parameters;
 
@@ -50,13 +53,13 @@ final class Site {
         return Bindings.outermost(this);
     }
 
-    /** Returns what a name that is no loop variable stands for in an index. */
+    /** Returns what a name that is no loop variable stands for in an index. Of a named value only the name is meant. */
     Index valueOf(Name name) {
         Index argument = parameters.get(name.text());
         if (argument != null) {
             return argument;
         }
-        List<Types.Value> values = model.constants.find(name).isPresent() ? List.of() : model.types.named(name);
+        List<Types.Value> values = constants.isConstant(name) ? List.of() : model.types.named(name, constants);
         return values.isEmpty() ? Index.of(numberOf(name)) : values.getFirst().index();
     }
 
@@ -80,7 +83,7 @@ final class Site {
             return Optional.empty();
         }
         Site outside = outsideModules(model, constants);
-        Optional<List<Index>> values = model.types.valuesOf(type, outside.scope());
+        Optional<List<Index>> values = model.types.valuesOf(type, outside);
         outside.sizes.forEach(sizes::putIfAbsent);
         return values;
     }

@@ -1,14 +1,17 @@
 package org.reachline.model.language.expansion;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.model.Location;
 import org.reachline.model.language.expansion.Configurations.Entry;
@@ -38,10 +41,12 @@ record SwitchEnds(ExpandedText model, Statement.Switch statement) {
                     .flatMap(source ->
                             configuration(statement.target(), element.scope()).map(target -> new Pair(source, target)));
             if (single.isPresent() && !statement.bothWays()) {
+                model.idleLines.noteSwitch(statement.name().array(), true);
                 switches.add(writeOut(element.name(), single.get(), element));
                 continue;
             }
             List<Pair> forwards = single.map(List::of).orElseGet(() -> pairs(element));
+            model.idleLines.noteSwitch(statement.name().array(), !forwards.isEmpty());
             Map<String, Declaration.Switch> byName = new LinkedHashMap<>();
             for (Pair pair : forwards) {
                 add(pair, element, byName);
@@ -140,12 +145,14 @@ record SwitchEnds(ExpandedText model, Statement.Switch statement) {
     }
 
     private Side side(List<Statement.End> ends, Scope scope) {
-        List<Entry> entries = new ArrayList<>(model.configurations.all());
+        // Only the configurations of the narrowest name are tested, so that a switch between two of thousands of modes
+        // is cheap.
+        Collection<Entry> candidates = model.configurations.all();
+        List<Predicate<Entry>> tests = new ArrayList<>();
         List<String> names = new ArrayList<>();
         Set<String> modes = new HashSet<>();
         for (Statement.End end : ends) {
             Name name = nameOf(end, scope);
-            model.budget.spend(entries.size(), name.location());
             names.add(name.text());
             Optional<String> mode = end.any()
                     ? Optional.of(model.types.mode(name))
@@ -158,18 +165,28 @@ record SwitchEnds(ExpandedText model, Statement.Switch statement) {
             }
             mode.ifPresent(used -> requireConfigurationWith(used, name));
             if (end.any()) {
-                entries.removeIf(entry -> !entry.modes().contains(name.text()));
+                tests.add(entry -> entry.modes().contains(name.text()));
             } else {
-                Set<String> matching = Set.copyOf(existing(name));
-                entries.removeIf(entry -> !matching.contains(entry.name().text()));
+                Set<String> matching = ImmutableSet.copyOf(existing(name));
+                tests.add(entry -> matching.contains(entry.name().text()));
+                if (matching.size() < candidates.size()) {
+                    candidates = matching.stream()
+                            .map(one -> model.configurations.find(one).orElseThrow())
+                            .toList();
+                }
             }
         }
+        model.budget.spend(
+                (long) candidates.size() * ends.size(), statement.name().array().location());
+        List<Entry> entries = candidates.stream()
+                .filter(entry -> tests.stream().allMatch(test -> test.test(entry)))
+                .toList();
         return new Side(names, entries, modes, ends.stream().anyMatch(Statement.End::any));
     }
 
     /** Without this, a forgotten index would leave the mode's values unchecked, and the model would pass with no switch. */
     private void requireConfigurationWith(String mode, Name side) {
-        if (model.configurations.all().stream().noneMatch(entry -> entry.modes().contains(mode))) {
+        if (!model.configurations.hasMode(mode)) {
             throw side.error("no configuration has the mode '%s'; give it to one, as in 'configuration Line[%s]'"
                     .formatted(mode, mode));
         }

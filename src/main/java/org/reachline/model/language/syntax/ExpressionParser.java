@@ -117,9 +117,18 @@ record ExpressionParser(Tokens tokens) {
     }
 
     Template<Operand> term() {
-        return tokens.at(SourceToken.Kind.NAME)
-                ? NumberParser.variableOr(new NameParser(tokens).path())
-                : new NumberParser(tokens).atom();
+        if (!tokens.at(SourceToken.Kind.NAME)) {
+            return new NumberParser(tokens).atom();
+        }
+        Name first = tokens.upcomingName();
+        Template<Operand> term = NumberParser.variableOr(new NameParser(tokens).path());
+        return scope -> {
+            Operand written = term.in(scope);
+            if (written instanceof Numeral) {
+                scope.noteVariableInFormula(first);
+            }
+            return written;
+        };
     }
 
     static boolean isRelation(SourceToken token) {

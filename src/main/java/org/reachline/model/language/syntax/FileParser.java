@@ -141,14 +141,14 @@ public final class FileParser {
     private Statement type(boolean isMode) {
         Name name = tokens.name();
         tokens.expect("=");
-        if (!isMode && (!tokens.at(SourceToken.Kind.NAME) || NumberParser.continuesRange(tokens.following()))) {
+        if (!isMode && (!tokens.at(SourceToken.Kind.NAME) || NumberParser.continuesRange(tokens.afterIndices()))) {
             long start = tokens.taken();
             return new Statement.Subrange(name, new LoopParser(tokens).range(), tokens.taken() - start);
         }
         return new Statement.Enumeration(name, isMode, tokens.separated(",", () -> {
             DeclaredName value = names.declared();
-            Template<List<Member.Assignment>> assignments = Template.concatenated(
-                    isMode ? tokens.parenthesized(() -> MemberParser.assignment(tokens)) : List.of());
+            List<Template<List<Statement.Assignment>>> assignments =
+                    isMode ? tokens.parenthesized(() -> MemberParser.assignment(tokens)) : List.of();
             return new Statement.Value(value, assignments, tokens.taken() - value.start());
         }));
     }

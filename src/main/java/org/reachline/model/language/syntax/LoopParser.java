@@ -1,12 +1,13 @@
 package org.reachline.model.language.syntax;
 
-import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.reachline.model.Formula;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.ModelException;
 
 /** Parses the heads of loops, and the tests of numbers after {@code where} and {@code if}. */
 record LoopParser(Tokens tokens) {
@@ -59,7 +60,7 @@ record LoopParser(Tokens tokens) {
                 first.text(), scope -> scope.valuesOf(first).orElseGet(() -> List.of(scope.index(from.in(scope)))));
     }
 
-    /** Reads {@code first..last}, which is empty if the last is the smaller. */
+    /** Reads {@code first..last}. */
     Template<List<Index>> range() {
         return rangeFrom(new NumberParser(tokens).index());
     }
@@ -68,14 +69,7 @@ record LoopParser(Tokens tokens) {
         Location dots = tokens.location();
         tokens.expect("..");
         Template<Operand> to = new NumberParser(tokens).index();
-        return scope -> {
-            int first = scope.number(from.in(scope));
-            int last = scope.number(to.in(scope));
-            Limit.EXPANSION.check(last + 1L - first, scope.locate(dots));
-            return last < first
-                    ? List.of()
-                    : Lists.transform(ContiguousSet.closed(first, last).asList(), Index::of);
-        };
+        return scope -> scope.range(from.in(scope), to.in(scope), scope.locate(dots));
     }
 
     /** Reads {@code k in RANGE :} and a body, and gives the body once for each turn. */
@@ -142,6 +136,12 @@ record LoopParser(Tokens tokens) {
                 return first.text().equals(second.text()) == (relation == Formula.Relation.EQUAL);
             }
         }
-        return relation.holds(scope.number(left), scope.number(right));
+        boolean holds = relation.holds(scope.number(left), scope.number(right));
+        if (EnumSet.of(scope.dimension(left), scope.dimension(right))
+                .equals(EnumSet.of(Numeral.Dimension.COUNT, Numeral.Dimension.TIME))) {
+            throw new ModelException(
+                    left.location(), "this compares a time with a bare number; write a time as in 350ms or 2s");
+        }
+        return holds;
     }
 }

@@ -32,7 +32,7 @@ final class MemberParser {
     private final NameParser names;
     private final List<String> keywords;
     private final List<Statement.Condition> conditions = new ArrayList<>();
-    private final List<Template<List<Member.Assignment>>> assignments = new ArrayList<>();
+    private final List<Template<List<Statement.Assignment>>> assignments = new ArrayList<>();
 
     private MemberParser(Tokens tokens, List<String> keywords) {
         this.tokens = tokens;
@@ -58,16 +58,15 @@ final class MemberParser {
         DeclaredName name = parser.names.declared();
         Template<Name> base = tokens.accept("extends") ? parser.names.indexed() : null;
         Template<List<Member>> members = parser.body(true);
-        return new Statement.Configuration(
-                name, base, Template.concatenated(parser.assignments), members, tokens.taken() - name.start());
+        return new Statement.Configuration(name, base, parser.assignments, members, tokens.taken() - name.start());
     }
 
     /** Reads {@code NAME = number}, where the name may stand for an array. */
-    static Template<List<Member.Assignment>> assignment(Tokens tokens) {
+    static Template<List<Statement.Assignment>> assignment(Tokens tokens) {
         DeclaredName declared = new NameParser(tokens).declared();
         tokens.expect("=");
         Template<Operand> value = new NumberParser(tokens).number();
-        return declared.each(tokens, (name, scope) -> new Member.Assignment(name, value.in(scope)));
+        return declared.each(tokens, (name, scope) -> new Statement.Assignment(name, value, scope));
     }
 
     private Template<List<Member>> body(boolean outermost) {

@@ -19,6 +19,14 @@ public interface Scope {
 
     int number(Operand number);
 
+    Numeral.Dimension dimension(Operand number);
+
+    /** Returns the numbers from one to another. */
+    List<Index> range(Operand first, Operand last, Location dots);
+
+    /** Tells that a formula has read a name as a loop variable, which is a mistake if a place has that name too. */
+    void noteVariableInFormula(Name variable);
+
     /** Returns the values of an enumeration, a named range or a mode, if the name is one. */
     Optional<List<Index>> valuesOf(Name type);
 

@@ -31,10 +31,17 @@ public sealed interface Statement {
     record Enumeration(Name name, boolean isMode, List<Value> values) implements Statement {}
 
     /** One value of an enumeration, or an array of them. That of a mode may set constants. */
-    record Value(DeclaredName name, Template<List<Member.Assignment>> assignments, long length) {}
+    record Value(DeclaredName name, List<Template<List<Assignment>>> assignments, long length) {}
+
+    /** {@code NAME = number}, with the loops around it. The number is written out for each configuration that reads it. */
+    record Assignment(Name constant, Template<Operand> value, Scope scope) {
+        public Member.Assignment in(Scope reader) {
+            return new Member.Assignment(constant, value.in(reader));
+        }
+    }
 
     /** A constant, or elements of the array of that name. */
-    record Constant(Name array, Template<List<Member.Assignment>> elements) implements Statement {}
+    record Constant(Name array, Template<List<Assignment>> elements) implements Statement {}
 
     /** A name for a formula. It may also stand in a module. */
     record Condition(DeclaredName name, Template<Expression> formula, long length) implements Statement {}
@@ -53,7 +60,7 @@ public sealed interface Statement {
     record Configuration(
             DeclaredName name,
             @Nullable Template<Name> base,
-            Template<List<Member.Assignment>> assignments,
+            List<Template<List<Assignment>>> assignments,
             Template<List<Member>> members,
             long length)
             implements Statement {}

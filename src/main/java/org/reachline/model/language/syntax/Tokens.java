@@ -141,6 +141,20 @@ final class Tokens {
         return peek(1);
     }
 
+    /** Returns the token after the current one and any brackets that follow it. */
+    SourceToken afterIndices() {
+        for (int distance = 1, depth = 0; ; distance++) {
+            SourceToken token = peek(distance);
+            if (token.is("[")) {
+                Limit.NESTING.check(depth++, token.location());
+            } else if (depth == 0 || token.kind() == SourceToken.Kind.END) {
+                return token;
+            } else if (token.is("]")) {
+                depth--;
+            }
+        }
+    }
+
     /** Returns the token so many after the current one. */
     SourceToken peek(int distance) {
         while (ahead.size() < passed + distance) {

@@ -27,6 +27,7 @@ public enum Allowance {
     ABSENT_PLACE,
     ANSWERS_ITSELF,
     EXECUTION_RULES,
+    NO_EFFECT,
     /** To allow it accepts an undecided {@link #NO_TIME_LOCK}. To deny it changes nothing, since that is no pass. */
     TIME_LOCK_UNDECIDED;
 

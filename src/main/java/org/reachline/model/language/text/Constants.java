@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,10 +59,11 @@ final class Constants {
             return this;
         }
         Constants own = new Constants();
-        for (Declaration.Constant constant : declared.values()) {
-            Member.Assignment line = assignments.get(constant.name().text());
-            Declaration.Constant valid =
-                    line == null ? constant : new Declaration.Constant(line.constant(), line.value());
+        for (String name : Sets.union(declared.names(), assignments.keySet())) {
+            Member.Assignment line = assignments.get(name);
+            Declaration.Constant valid = line == null
+                    ? declared.find(name).orElseThrow()
+                    : new Declaration.Constant(line.constant(), line.value());
             own.declare(valid);
             budget.spend(valid.value().terms().count(), valid.name().location());
         }

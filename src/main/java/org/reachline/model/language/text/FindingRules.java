@@ -65,7 +65,9 @@ public record FindingRules(
                                 .formatted(allow.name().text()));
             }
             Allowance what = oneOf(EnumSet.allOf(Allowance.class), allow.name(), BUILT_IN);
-            if (allow.configuration() != null) {
+            if (allow.configuration() != null && what == Allowance.NO_EFFECT) {
+                throw allow.name().error(allow.name() + " is about the whole text; leave out 'in'");
+            } else if (allow.configuration() != null) {
                 waivedIn.put(
                         what, configurations.get(allow.configuration()).name().text());
             } else if (what == Allowance.DEADLOCK) {

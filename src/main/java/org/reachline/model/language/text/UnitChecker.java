@@ -25,7 +25,7 @@ import org.reachline.model.language.syntax.Reference;
  * In a model with a unit, checks that times stand where times belong, and nowhere else. So a bare number that was left over from
  * another unit is refused. Not thread-safe.
  */
-final class UnitChecker {
+public final class UnitChecker {
     private final Namespace<MemberBlock> modules;
     private final Set<Use> checked = new HashSet<>();
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
@@ -121,7 +121,7 @@ final class UnitChecker {
     }
 
     /** Returns what a number measures. Throws {@link ModelException} if its arithmetic has no meaning. */
-    static Dimension dimension(Operand number, Function<Name, Dimension> names) {
+    public static Dimension dimension(Operand number, Function<Name, Dimension> names) {
         return switch (number) {
             case Numeral numeral -> numeral.dimension();
             case Reference path -> path.isLocal() ? names.apply(path.first()) : Dimension.COUNT;

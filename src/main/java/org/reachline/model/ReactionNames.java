@@ -3,9 +3,11 @@ package org.reachline.model;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The names in a module that was made from function blocks, and how reports show them. The transition of a reaction has its story
@@ -23,6 +25,30 @@ public final class ReactionNames {
 
     /** What one instance does in a step. */
     public record Told(String instance, String story) {}
+
+    /** What a block may lack in order to run. A transition that never fires stands for it, so that it gets a warning. */
+    public enum Lack {
+        MAPPING("%s never runs, since it is not mapped to the resource"),
+        INIT("%s never gets its INIT, since nothing is connected to that"),
+        SERVICE("%s never serves, since it gets no INIT with QI TRUE");
+
+        private final String message;
+
+        Lack(String message) {
+            this.message = message;
+        }
+
+        /** Names the transition within its block. */
+        public String marker() {
+            return "has~" + name().toLowerCase(Locale.ROOT);
+        }
+
+        private static Optional<Lack> markedBy(String name) {
+            return Stream.of(values())
+                    .filter(lack -> name.endsWith("." + lack.marker()))
+                    .findFirst();
+        }
+    }
 
     private ReactionNames() {}
 
@@ -66,7 +92,7 @@ public final class ReactionNames {
 
     /** Whether a line of a model can name a transition. It cannot name a reaction, or the mark of an ECC transition. */
     public static boolean canBeWritten(String name) {
-        return !isGenerated(name) && !ECC_TRANSITION.matcher(name).matches();
+        return !name.contains("~") && !ECC_TRANSITION.matcher(name).matches();
     }
 
     /** Returns the story in a transition's full name, if it has one. */
@@ -147,12 +173,29 @@ public final class ReactionNames {
         return List.of(chart + parts.group(2), chart + parts.group(3).replaceFirst("_+$", ""));
     }
 
-    /** Returns the path of the block, if a transition marks a part of its ECC, and else the name as it is. */
+    /** Returns the path of the block, if a transition marks a part of its ECC or a lack, and else the name as it is. */
     public static String blockOrSelf(String name) {
+        if (Lack.markedBy(name).isPresent()) {
+            return blockOf(name);
+        }
         return unused(name).isPresent() ? name.substring(0, name.lastIndexOf(".ECC.")) : name;
     }
 
-    /** Says what it means that a transition never fires, if that marks a part of an ECC. */
+    private static String blockOf(String marker) {
+        return marker.substring(0, marker.lastIndexOf('.'));
+    }
+
+    /** Names the transition that marks a timer which some reaction starts, and then stops or restarts. It never fires. */
+    public static String earlyStop() {
+        return "stopped~early";
+    }
+
+    /** Returns the path of the timer, if a transition is its {@link #earlyStop}. */
+    public static Optional<String> stoppedEarly(String name) {
+        return name.endsWith("." + earlyStop()) ? Optional.of(blockOf(name)) : Optional.empty();
+    }
+
+    /** Says what it means that a transition never fires, if that marks a part of an ECC or a lack. */
     public static Optional<String> unused(String name) {
         Matcher transition = ECC_TRANSITION.matcher(name);
         if (transition.matches()) {
@@ -164,6 +207,7 @@ public final class ReactionNames {
         }
         return Optional.of(ECC_ENTRY.matcher(name))
                 .filter(Matcher::matches)
-                .map(entry -> "%s never enters the ECC state %s".formatted(entry.group(1), entry.group(2)));
+                .map(entry -> "%s never enters the ECC state %s".formatted(entry.group(1), entry.group(2)))
+                .or(() -> Lack.markedBy(name).map(lack -> lack.message.formatted(blockOf(name))));
     }
 }

@@ -33,7 +33,7 @@ class BlockFilesTest {
         setter("1").write(folder.resolve("first/deep"), "fbt");
         setter("my::Limits::TWO").write(folder.resolve("second"), "fbt");
         Files.writeString(folder.resolve("second/Limits.gcf"), """
-                <GlobalConstants Name="Limits"><GlobalConstants>
+                <GlobalConstants Name="Limits"><CompilerInfo packageName="my"/><GlobalConstants>
                 <VarDeclaration Name="ONE" Type="INT" InitialValue="INT#1"/><VarDeclaration Name="TWO" Type="INT" InitialValue="ONE + 1"/>
                 </GlobalConstants></GlobalConstants>""");
         String first = "--library=" + folder.resolve("first");
@@ -191,7 +191,9 @@ class BlockFilesTest {
         setter("1").write(project, "fbt");
         assertThat(commands.check(
                         2,
-                        new BlockXml("Top").block("set", "Setter", "inner.N=3").write(project, "fbt")))
+                        new BlockXml("Top")
+                                .block("set", "my::Setter", "inner.N=3")
+                                .write(project, "fbt")))
                 .contains("the parameter inner.N");
         assertThat(commands.check(2, new BlockXml("Loop").block("self", "Loop").write(project, "fbt")))
                 .contains("contains itself");
@@ -204,8 +206,8 @@ class BlockFilesTest {
         setter("4").write(project, "fbt");
         String system = """
                 <System Name="Plant">
-                <Application Name="A"><SubAppNetwork><FB Name="set" Type="Setter"/></SubAppNetwork></Application>
-                <Application Name="B"><SubAppNetwork><FB Name="set" Type="Setter"/></SubAppNetwork></Application>
+                <Application Name="A"><SubAppNetwork><FB Name="set" Type="my::Setter"/></SubAppNetwork></Application>
+                <Application Name="B"><SubAppNetwork><FB Name="set" Type="my::Setter"/></SubAppNetwork></Application>
                 <Device Name="Plc" Type="FORTE_PC">
                 <Resource Name="One" Type="EMB_RES"><FBNetwork><EventConnections>
                 <Connection Source="START.COLD" Destination="A.set.GO"/>
@@ -231,6 +233,10 @@ class BlockFilesTest {
     }
 
     private static BlockXml setter(String value) {
-        return new BlockXml("Setter").in("GO").vars("Output", "N INT").on("GO", "N := " + value + ";");
+        return new BlockXml("Setter")
+                .inPackage("my")
+                .in("GO")
+                .vars("Output", "N INT")
+                .on("GO", "N := " + value + ";");
     }
 }

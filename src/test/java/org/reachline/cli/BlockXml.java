@@ -18,6 +18,13 @@ final class BlockXml {
         this.name = name;
     }
 
+    /** The imports are written as 4diac does, such as {@code drives::*}. */
+    BlockXml inPackage(String own, String... imports) {
+        add("Header", "<CompilerInfo packageName='%s'>", own);
+        List.of(imports).forEach(line -> add("Header", "<Import declaration='%s'/>", line));
+        return add("Header", "</CompilerInfo>");
+    }
+
     /** Each event is a name and the variables that go with it, as in {@code "REQ A B"}. */
     BlockXml in(String... events) {
         return events("EventInputs", events);
@@ -115,10 +122,11 @@ final class BlockXml {
                 : groups.containsKey("Blocks") ? "<%s>%s</%s>".formatted(network, network(), network) : "";
         return Files.writeString(
                 Files.createDirectories(folder).resolve(name + "." + extension),
-                "<%s Name='%s'>\n<InterfaceList>%s</InterfaceList>%s</%s>"
+                "<%s Name='%s'>%s\n<InterfaceList>%s</InterfaceList>%s</%s>"
                         .formatted(
                                 root,
                                 name,
+                                content("Header"),
                                 wrapped("EventInputs", "EventOutputs", "InputVars", "OutputVars", "Plugs", "Sockets"),
                                 body,
                                 root));

@@ -35,6 +35,7 @@ import org.reachline.model.State;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.iec.files.BlockOptions;
+import org.reachline.model.language.iec.files.NameScope;
 import org.reachline.model.language.iec.files.TypeFiles;
 import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.network.Block;
@@ -63,7 +64,8 @@ class RandomControllersTest implements TypeFiles {
             Random random = new Random(seed);
             Path top = (timed ? withTimers(blocks(random), random) : withoutTimers(blocks(random), random))
                     .write(folder, "fbt");
-            Controller controller = Controller.of(read(top), this, BlockOptions.NONE);
+            List<String> options = timed ? List.of() : List.of("range X=0..1");
+            Controller controller = Controller.of(read(top), this, new BlockOptions(options));
             List<Cell> watched = controller.blocks().stream()
                     .filter(block -> block.ecc != null)
                     .flatMap(block -> block.variables.values().stream())
@@ -73,7 +75,7 @@ class RandomControllersTest implements TypeFiles {
 
             Set<List<Long>> expected = viewsOfRuns(controller, watched);
 
-            assertThat(viewsOfNet(top, watched)).as("seed %s", seed).isEqualTo(expected);
+            assertThat(viewsOfNet(top, options, watched)).as("seed %s", seed).isEqualTo(expected);
             sizes.add(expected.size());
         }
         assertThat(Collections.max(sizes)).as("the largest sample").isGreaterThan(20);
@@ -111,7 +113,7 @@ class RandomControllersTest implements TypeFiles {
 
     private static BlockXml withoutTimers(BlockXml top, Random random) {
         return top.in("GO X", "POKE")
-                .vars("Input", "X BOOL")
+                .vars("Input", "X INT")
                 .wire("Event", "GO b0.A", "POKE b0.B")
                 .wire("Event", "b0.O b1.A", pick(random, List.of("b0.P b1.B", "POKE b1.B", "b0.P b1.A")))
                 .wire("Data", pick(random, List.of("X b0.IN", "b1.OUT b0.IN")), "b0.OUT b1.IN");
@@ -211,9 +213,10 @@ class RandomControllersTest implements TypeFiles {
         return new Moment(cells, left);
     }
 
-    private static Set<List<Long>> viewsOfNet(Path top, List<Cell> watched) {
+    private static Set<List<Long>> viewsOfNet(Path top, List<String> options, List<Cell> watched) {
         List<String> names = watched.stream().map(cell -> "Top." + cell.name).toList();
-        Model model = ModelReader.read(Sources.collect(top).withQuery(String.join(" or ", names)));
+        Model model =
+                ModelReader.read(Sources.collect(top).withBlockOptions(options).withQuery(String.join(" or ", names)));
         List<String> places = model.configurations().getFirst().places().stream()
                 .map(Place::name)
                 .toList();
@@ -239,11 +242,18 @@ class RandomControllersTest implements TypeFiles {
 
     @Override
     public Optional<XmlNode> typeOf(XmlNode user) {
-        return Optional.of(read(folder.resolve(user.get("Type") + ".fbt")));
+        return Optional.of(folder.resolve(user.get("Type") + ".fbt"))
+                .filter(Files::exists)
+                .map(RandomControllersTest::read);
     }
 
     @Override
-    public List<XmlNode> constantFiles() {
+    public NameScope scopeOf(XmlNode user) {
+        return new NameScope("", List.of());
+    }
+
+    @Override
+    public List<XmlNode> constantsFor(XmlNode user) {
         return List.of();
     }
 }

@@ -3,8 +3,10 @@ package org.reachline.cli.checking;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import java.util.stream.Collectors;
 import org.reachline.check.report.Printable;
 import org.reachline.check.report.Wording;
 import org.reachline.cli.option.ConstantValues;
+import org.reachline.model.language.ControllerUse;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
@@ -33,13 +36,14 @@ import org.reachline.platform.memory.JobBudget;
  * Turns a command's arguments into the models to check. A folder stands for the model files below it, in the order of
  * their paths. Library files are left out: those in a folder that neither declare nor need a configuration, and those that another of
  * the files imports and that are no model on their own. A folder's function blocks are left out if a model uses them, or a
- * library or a system's project holds them.
+ * library or a system's project holds them. An imported one is only left out if models check all of it.
  */
 public final class ModelFiles {
     private record Candidate(Path file, boolean inFolder) {}
 
-    private record Inspection(boolean library, boolean lacksConfiguration, List<Path> imports) {
-        static final Inspection NONE = new Inspection(false, false, List.of());
+    private record Inspection(
+            boolean library, boolean lacksConfiguration, List<Path> imports, List<ControllerUse> controllers) {
+        static final Inspection NONE = new Inspection(false, false, List.of(), List.of());
     }
 
     private ModelFiles() {}
@@ -82,6 +86,7 @@ public final class ModelFiles {
                 covered.addAll(inspections.get(index).imports());
             }
         }
+        covered.removeAll(partlyChecked(inspections));
         List<Path> models = new ArrayList<>();
         Set<Path> fragments = new LinkedHashSet<>();
         Set<Path> read = new HashSet<>();
@@ -110,6 +115,20 @@ public final class ModelFiles {
         checkArgument(!models.isEmpty(), "there is no model, only library files: %s", some(leftOut));
         note(err, leftOut, "library file");
         return models;
+    }
+
+    /** Returns the imported controllers with a part of which no model has an instance. */
+    private static Set<Path> partlyChecked(List<Inspection> inspections) {
+        List<ControllerUse> uses = inspections.stream()
+                .flatMap(inspection -> inspection.controllers().stream())
+                .toList();
+        SetMultimap<Path, String> unchecked = HashMultimap.create();
+        uses.forEach(use -> unchecked.putAll(absolute(Path.of(use.file())), use.parts()));
+        inspections.stream()
+                .filter(inspection -> !inspection.lacksConfiguration())
+                .flatMap(inspection -> inspection.controllers().stream())
+                .forEach(use -> unchecked.get(absolute(Path.of(use.file()))).removeAll(use.checked()));
+        return unchecked.keySet();
     }
 
     private static void note(PrintWriter err, List<Path> leftOut, String noun) {
@@ -149,10 +168,14 @@ public final class ModelFiles {
                     .filter(name -> !name.equals(sources.main()))
                     .forEach(name -> imports.add(paths.intern(absolute(Path.of(name)))));
             boolean lacksConfiguration = candidate.inFolder() && ModelReader.lacksConfiguration(sources);
-            return new Inspection(lacksConfiguration && ModelReader.isLibrary(sources), lacksConfiguration, imports);
+            return new Inspection(
+                    lacksConfiguration && ModelReader.isLibrary(sources),
+                    lacksConfiguration,
+                    imports,
+                    ControllerUse.allOf(sources));
         } catch (ModelException | IOException | OutOfMemoryError _) {
             // It counts as a model, and its result says what is wrong.
-            return new Inspection(false, false, imports);
+            return new Inspection(false, false, imports, List.of());
         }
     }
 

@@ -120,7 +120,7 @@ final class ModelFolder {
     private static boolean isNamesake(Path file) throws IOException {
         return (isSystem(file) || file.toString().toLowerCase(Locale.ROOT).endsWith(".sub"))
                 && Files.isRegularFile(file)
-                && ModelReader.looksUnlikeXml(file);
+                && ModelReader.looksUnlikeBlock(file);
     }
 
     private void sort(Path entry) throws IOException {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.option.BlockFlags;
 import org.reachline.cli.option.ConstantValues;
@@ -129,7 +130,10 @@ public final class Revisions {
         var _ = constants.values();
 
         var _ = Questions.NONE.confinedTo(only);
-        return ModelFiles.of(models, constants, blocks.libraries(), err);
+        List<Path> files = ModelFiles.of(models, constants, blocks.libraries(), err);
+        blocks.requireIoTypes(
+                Stream.concat(files.stream(), Stream.ofNullable(against)).toList());
+        return files;
     }
 
     /** Throws {@link ModelException} if the old model is invalid, since no revision could be compared with it. */

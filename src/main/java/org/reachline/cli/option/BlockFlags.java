@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.IoTypes;
 import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.iec.files.BlockOptions;
 import picocli.CommandLine.Option;
 
@@ -65,7 +67,24 @@ public final class BlockFlags {
 
     /** Reads a model's files, and adds these options. */
     public Sources collect(Path model) {
+        requireIoTypes(List.of(model));
         return addTo(Sources.collect(model, libraries()));
+    }
+
+    /** Refuses an {@code --io} that serves none of a command's models. */
+    public void requireIoTypes(List<Path> models) {
+        for (String type : ioTypes) {
+            checkArgument(models.stream().anyMatch(model -> mayUse(model, type)), IoTypes.unknown(type));
+        }
+    }
+
+    /** A pipe can be read only once, and a model that cannot be read says so itself. */
+    private boolean mayUse(Path model, String type) {
+        try {
+            return !Files.isRegularFile(model) || IoTypes.isKnown(type, Sources.collect(model, libraries()));
+        } catch (ModelException _) {
+            return true;
+        }
     }
 
     private static Stream<String> lines(BlockOptions.Kind kind, Stream<String> values) {

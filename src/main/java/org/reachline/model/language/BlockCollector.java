@@ -4,34 +4,26 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.iec.files.NameScope;
 import org.reachline.model.language.iec.files.XmlNode;
-import org.reachline.model.language.iec.st.StLexer;
 
 /**
- * Loads the types and global constants that one controller may need, and links each type's name to its file. What is missing or
+ * Loads the types and global constants that one controller may need, and links each name in a file to the file that it means. What is missing or
  * damaged is only reported when the model is read, and only if it is used. Use once.
  */
 final class BlockCollector {
-    private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+");
-
     private final Loader loader;
     private final Map<String, String> links;
     private final BlockTypeSearch search;
     private final Set<String> seen = new HashSet<>();
+    private final Set<String> sought = new HashSet<>();
     private final Queue<SourceFile> pending = new ArrayDeque<>();
-
-    /** Those of all files so far, in upper case. */
-    private final Set<String> words = new HashSet<>();
 
     /** Adds a file to the model's. */
     interface Loader {
@@ -46,26 +38,17 @@ final class BlockCollector {
     }
 
     void collect() {
-        drain();
-        Map<Path, XmlNode> unused = new LinkedHashMap<>();
-        search.constantFiles().forEach(file -> BlockTypeSearch.peek(file).ifPresent(root -> unused.put(file, root)));
-        for (int before = -1; before != unused.size(); drain()) {
-            before = unused.size();
-            unused.entrySet().removeIf(file -> loadIfNamed(file.getKey(), file.getValue()));
+        while (!pending.isEmpty()) {
+            XmlNode root;
+            try {
+                root = pending.remove().blockXml();
+            } catch (ModelException _) {
+                continue;
+            }
+            NameScope scope = NameScope.of(root);
+            BlockTypeSearch.usersIn(root).forEach(user -> linkType(user, scope));
+            linkConstants(root);
         }
-    }
-
-    private boolean loadIfNamed(Path path, XmlNode constants) {
-        if (constants.within("GlobalConstants", "VarDeclaration").stream()
-                .noneMatch(constant -> words.contains(StLexer.upper(constant.get("Name"))))) {
-            return false;
-        }
-        try {
-            add(loader.load(path));
-        } catch (IOException e) {
-            throw ModelException.unreadable(path.toString(), String.valueOf(e.getMessage()));
-        }
-        return true;
     }
 
     private void add(SourceFile file) {
@@ -74,44 +57,38 @@ final class BlockCollector {
         }
     }
 
-    private void drain() {
-        while (!pending.isEmpty()) {
-            XmlNode root;
-            try {
-                root = pending.remove().blockXml();
-            } catch (ModelException _) {
-                continue;
+    private void link(String key, Path path) throws IOException {
+        SourceFile file = loader.load(path);
+        links.put(key, file.name());
+        add(file);
+    }
+
+    private void linkType(XmlNode user, NameScope scope) {
+        String key = BlockFiles.linkOf(user);
+        if (links.containsKey(key) || !sought.add(key)) {
+            return;
+        }
+        try {
+            Optional<Path> path = search.find(user, scope);
+            if (path.isPresent()) {
+                link(key, path.get());
             }
-            root.subtree().forEach(this::visit);
+        } catch (IOException e) {
+            links.put(key, ImportPaths.FAULT + e.getMessage());
         }
     }
 
-    private void visit(XmlNode element) {
-        Stream.of("Text", "Condition", "Value", "InitialValue", "ArraySize")
-                .map(element::get)
-                .forEach(this::addWords);
-        if (element.tag().equals("ST") || element.tag().equals("Other")) {
-            addWords(element.text());
+    private void linkConstants(XmlNode root) {
+        if (links.containsKey(BlockFiles.linkOfConstants(root, 0))) {
+            return;
         }
-        String link = BlockFiles.linkOf(element);
-        if (Set.of("FB", "SubApp", "AdapterDeclaration").contains(element.tag())
-                && !element.get("Type").isEmpty()
-                && !links.containsKey(link)) {
+        List<Path> files = search.constantFiles(root);
+        for (int index = 0; index < files.size(); index++) {
             try {
-                Optional<Path> path = search.find(
-                        element.get("Type"), Path.of(element.location().file()));
-                if (path.isPresent()) {
-                    SourceFile file = loader.load(path.get());
-                    links.put(link, file.name());
-                    add(file);
-                }
+                link(BlockFiles.linkOfConstants(root, index), files.get(index));
             } catch (IOException e) {
-                links.put(link, ImportPaths.FAULT + e.getMessage());
+                throw ModelException.unreadable(files.get(index).toString(), String.valueOf(e.getMessage()));
             }
         }
-    }
-
-    private void addWords(String text) {
-        WORD.matcher(StLexer.upper(text)).results().map(MatchResult::group).forEach(words::add);
     }
 }

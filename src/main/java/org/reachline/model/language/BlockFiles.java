@@ -1,19 +1,26 @@
 package org.reachline.model.language;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Matcher;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;
 import org.reachline.model.Property;
 import org.reachline.model.language.iec.BlockReader;
 import org.reachline.model.language.iec.files.BlockOptions;
+import org.reachline.model.language.iec.files.FileSchema;
+import org.reachline.model.language.iec.files.NameScope;
 import org.reachline.model.language.iec.files.TypeFiles;
 import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.StLexer;
@@ -32,6 +39,7 @@ final class BlockFiles implements TypeFiles {
     private final Sources sources;
     private final FileIndex files;
     private final Map<String, XmlNode> roots = new HashMap<>();
+    private final Map<String, NameScope> scopes = new HashMap<>();
 
     /** The model's {@code .tnces} files, by name. */
     private final Map<String, byte[]> texts = new HashMap<>();
@@ -43,7 +51,12 @@ final class BlockFiles implements TypeFiles {
 
     /** Returns the key of the link that leads to the file of an element's type. */
     static String linkOf(XmlNode user) {
-        return ImportPaths.join(user.location().file(), "<type " + StLexer.upper(user.get("Type")) + ">");
+        return "%s<%s %s>".formatted(user.location().file(), user.tag(), StLexer.upper(user.get("Type")));
+    }
+
+    /** Returns the key of a link to a file whose constants the file of an element may name. Their numbers have no gap. */
+    static String linkOfConstants(XmlNode user, int number) {
+        return user.location().file() + "<constants " + number + ">";
     }
 
     /** Parses one of the model's texts, and keeps it to see what it names in the controllers. */
@@ -57,7 +70,14 @@ final class BlockFiles implements TypeFiles {
     }
 
     List<Statement> asModule(SourceFile file, List<String> options, @Nullable ClockUnit unit) {
-        return read(file, options, reader -> reader.asModule(unit));
+        return read(file, options, reader -> {
+            for (String type : new BlockOptions(options).values(BlockOptions.Kind.IO)) {
+                if (!IoTypes.isKnown(type, sources)) {
+                    throw rootOf(file).error(IoTypes.unknown(type));
+                }
+            }
+            return reader.asModule(unit);
+        });
     }
 
     private List<Statement> read(SourceFile file, List<String> options, Function<BlockReader, List<Statement>> form) {
@@ -70,7 +90,7 @@ final class BlockFiles implements TypeFiles {
         return statements;
     }
 
-    private NameScan scanNames() {
+    NameScan scanNames() {
         NameScan names = new NameScan();
         texts.forEach(names::add);
         Optional.ofNullable(sources.asked().query())
@@ -86,34 +106,50 @@ final class BlockFiles implements TypeFiles {
             throw user.error(
                     "cannot read the type " + user.get("Type") + ": " + linked.substring(ImportPaths.FAULT.length()));
         }
-        List<String> names = linked != null ? List.of(linked) : named(StLexer.simpleName(user.get("Type")), false);
-        if (names.size() > 1) {
-            throw user.error("the type " + user.get("Type") + " may be " + String.join(" or ", names));
+        String type = StLexer.simpleName(user.get("Type"));
+        if (type.isEmpty()) {
+            return Optional.empty();
         }
-        return names.stream().findFirst().flatMap(files::find).map(this::rootOf);
+        List<XmlNode> found = scopeOf(user)
+                .meant(
+                        user.get("Type"),
+                        rootsOf((linked != null ? Stream.of(linked) : named(type).stream())
+                                .filter(name -> BlockTypeSearch.mayDefine(name, user))),
+                        root -> NameScope.of(root).qualify(type));
+        if (found.size() > 1) {
+            throw user.error("the type " + user.get("Type") + " may be "
+                    + found.stream().map(root -> root.location().file()).collect(Collectors.joining(" or ")));
+        }
+        return found.stream().findFirst();
     }
 
     @Override
-    public List<XmlNode> constantFiles() {
-        return named("", true).stream()
-                .flatMap(name -> files.find(name).stream())
+    public List<XmlNode> constantsFor(XmlNode user) {
+        List<String> linked = IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> sources.links().get(linkOfConstants(user, number)))
+                .takeWhile(Objects::nonNull)
+                .toList();
+        return rootsOf((linked.isEmpty() ? named(BlockTypeSearch.CONSTANTS) : linked).stream());
+    }
+
+    @Override
+    public NameScope scopeOf(XmlNode user) {
+        return scopes.computeIfAbsent(user.location().file(), name -> NameScope.of(requireNonNull(roots.get(name))));
+    }
+
+    private List<XmlNode> rootsOf(Stream<String> names) {
+        return names.flatMap(name -> files.find(name).stream())
                 .map(this::rootOf)
                 .toList();
     }
 
-    /** Returns the files of a type, or else all of constants. */
-    private List<String> named(String type, boolean ofConstants) {
+    private List<String> named(String type) {
         return sources.files().keySet().stream()
-                .filter(name -> {
-                    Matcher parts = BlockTypeSearch.FILE_NAME.matcher(name.substring(name.lastIndexOf('/') + 1));
-                    return parts.matches()
-                            && parts.group(2).equalsIgnoreCase("gcf") == ofConstants
-                            && (ofConstants || parts.group(1).equalsIgnoreCase(type));
-                })
+                .filter(name -> BlockTypeSearch.typeNamedBy(name).equals(Optional.of(type)))
                 .toList();
     }
 
     private XmlNode rootOf(SourceFile file) {
-        return roots.computeIfAbsent(file.name(), _ -> file.blockXml());
+        return roots.computeIfAbsent(file.name(), _ -> FileSchema.checked(file.blockXml()));
     }
 }

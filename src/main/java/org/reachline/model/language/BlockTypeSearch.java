@@ -1,8 +1,11 @@
 package org.reachline.model.language;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -13,19 +16,23 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.iec.files.NameScope;
 import org.reachline.model.language.iec.files.XmlNode;
+import org.reachline.model.language.iec.network.BuiltInTypes;
 import org.reachline.model.language.iec.st.StLexer;
 
 /**
@@ -34,15 +41,19 @@ import org.reachline.model.language.iec.st.StLexer;
  */
 final class BlockTypeSearch {
     static final Pattern FILE_NAME = Pattern.compile("(.+)\\.(fbt|sub|adp|gcf)", Pattern.CASE_INSENSITIVE);
+    private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+");
     private static final int DEEPEST = 20;
 
     /** A controller may lie in a home folder, so its own subfolders are searched only so far. */
     private static final int MOST_OWN_ENTRIES = 20_000;
 
     /** The key of all files of global constants. No type has it. */
-    private static final String CONSTANTS = "";
+    static final String CONSTANTS = "";
 
     private final Map<Path, ListMultimap<String, Path>> beside = new HashMap<>();
+    private final Map<Path, Optional<XmlNode>> roots = new HashMap<>();
+    private final Map<List<Path>, Boolean> alike = new HashMap<>();
+    private int nesting;
 
     /** The files in each place to look, by their types' names. */
     private final List<Supplier<ListMultimap<String, Path>>> places = new ArrayList<>();
@@ -53,37 +64,156 @@ final class BlockTypeSearch {
         places.add(Suppliers.memoize(() -> list(folderOf(controller), DEEPEST, MOST_OWN_ENTRIES)));
     }
 
-    /** Takes a type's name with any package. Throws {@link IOException} if different files are equally good. */
-    Optional<Path> find(String type, Path user) throws IOException {
-        String name = StLexer.simpleName(type);
-        String wanted = type.contains("::") ? type.substring(0, type.lastIndexOf("::")) : "";
-        // A file of another package will only do if there is none of the right one.
-        for (boolean inPackage : wanted.isEmpty() ? List.of(false) : List.of(true, false)) {
-            for (int place = -1; place < places.size(); place++) {
-                List<Path> found = (place < 0
-                                ? filesBeside(user)
-                                : places.get(place).get())
-                        .get(name).stream()
-                                .filter(file -> !inPackage || packageOf(file).equalsIgnoreCase(wanted))
-                                .toList();
-                if (!found.isEmpty()) {
-                    return Optional.of(nearest(found, user));
-                }
+    /** Takes the element that names a type. Throws {@link IOException} if different files are equally good. */
+    Optional<Path> find(XmlNode user, NameScope scope) throws IOException {
+        String name = StLexer.simpleName(user.get("Type"));
+        Path from = Path.of(user.location().file());
+        List<Path> namesakes = placesFor(from)
+                .flatMap(place -> place.get(name).stream())
+                .filter(file -> mayDefine(file.toString(), user))
+                .distinct()
+                .toList();
+        // The package of a damaged file is not known. Reading it will say what is wrong.
+        List<Path> meant = scope.meant(
+                user.get("Type"),
+                namesakes,
+                file -> rootOf(file)
+                        .map(root -> NameScope.of(root).qualify(name))
+                        .orElse(""));
+        boolean inOnePackage = meant.stream()
+                        .map(file -> rootOf(file).map(root -> NameScope.of(root).own()))
+                        .distinct()
+                        .count()
+                <= 1;
+        if (!inOnePackage) {
+            throw new IOException("its imports lead to %s; write its package"
+                    .formatted(Joiner.on(" and ").join(meant)));
+        }
+        List<Path> best =
+                best(name, file -> meant.contains(file) || (rootOf(file).isEmpty() && namesakes.contains(file)), from);
+        for (Path other : best) {
+            if (!best.stream().allMatch(this::isBuiltIn) && !areAlike(best.getFirst(), other)) {
+                throw new IOException("it may be %s or %s; give the right one's folder with --library"
+                        .formatted(best.getFirst(), other));
             }
         }
-        return Optional.empty();
+        return best.stream().findFirst();
     }
 
-    /** Of several with one name it returns the first. */
-    List<Path> constantFiles() {
-        Map<Path, Path> byName = new LinkedHashMap<>();
-        places.forEach(
-                place -> place.get().get(CONSTANTS).forEach(file -> byName.putIfAbsent(file.getFileName(), file)));
-        return List.copyOf(byName.values());
+    /** Returns the elements of a file that name a type. */
+    static List<XmlNode> usersIn(XmlNode root) {
+        return root.subtree()
+                .filter(element -> Set.of("FB", "SubApp", "AdapterDeclaration").contains(element.tag())
+                        && !element.get("Type").isEmpty())
+                .toList();
+    }
+
+    /** Copies of a file stand for each other only if the files that they lead to do, since each looks beside itself first. */
+    private boolean areAlike(Path one, Path other) throws IOException {
+        List<Path> pair = List.of(one, other);
+        if (one.equals(other) || alike.containsKey(pair)) {
+            return alike.getOrDefault(pair, true);
+        }
+        boolean same = Files.mismatch(one, other) < 0;
+        // A type that contains itself is refused when it is read.
+        alike.put(pair, same);
+        if (same && nesting < Limit.NESTING.maximum()) {
+            nesting++;
+            try {
+                List<Path> first = filesNamedBy(one);
+                List<Path> second = filesNamedBy(other);
+                same = first.size() == second.size();
+                for (int index = 0; same && index < first.size(); index++) {
+                    same = areAlike(first.get(index), second.get(index));
+                }
+            } catch (IOException _) {
+                same = false;
+            }
+            nesting--;
+        }
+        alike.put(pair, same);
+        return same;
+    }
+
+    private List<Path> filesNamedBy(Path file) throws IOException {
+        List<Path> named = new ArrayList<>();
+        for (XmlNode root : rootOf(file).stream().toList()) {
+            for (XmlNode user : usersIn(root)) {
+                find(user, NameScope.of(root)).ifPresent(named::add);
+            }
+            constantFiles(root).stream().filter(other -> !other.equals(file)).forEach(named::add);
+        }
+        return named;
+    }
+
+    /** Returns the key of the type that a file defines by its name, which for one of constants is {@link #CONSTANTS}. */
+    static Optional<String> typeNamedBy(String file) {
+        return Optional.of(FILE_NAME.matcher(file.substring(file.lastIndexOf('/') + 1)))
+                .filter(Matcher::matches)
+                .map(name -> name.group(2).equalsIgnoreCase("gcf") ? CONSTANTS : StLexer.upper(name.group(1)));
+    }
+
+    /** Only an adapter's type is an {@code .adp} file, and it may share its name with a block's. */
+    static boolean mayDefine(String file, XmlNode user) {
+        return StLexer.upper(file).endsWith(".ADP") == user.tag().equals("AdapterDeclaration");
+    }
+
+    /**
+     * Returns the files of constants that declare a word of the file with this root. Of the files of one package and group, only
+     * those count that would be taken for a type.
+     */
+    List<Path> constantFiles(XmlNode root) {
+        Path user = Path.of(root.location().file());
+        Set<String> names = root.subtree()
+                .flatMap(BlockTypeSearch::texts)
+                .flatMap(text -> WORD.matcher(StLexer.upper(text)).results())
+                .map(MatchResult::group)
+                .collect(Collectors.toSet());
+        SetMultimap<String, Path> groups = LinkedHashMultimap.create();
+        placesFor(user)
+                .flatMap(place -> place.get(CONSTANTS).stream())
+                .forEach(file -> rootOf(file)
+                        .ifPresent(found -> groups.put(NameScope.of(found).qualify(found.get("Name")), file)));
+        return groups.asMap().values().stream()
+                .flatMap(group -> best(CONSTANTS, group::contains, user).stream())
+                .filter(file -> rootOf(file).orElseThrow().within("GlobalConstants", "VarDeclaration").stream()
+                        .anyMatch(constant -> names.contains(StLexer.upper(constant.get("Name")))))
+                .toList();
+    }
+
+    /** Returns the parts of an element that may name a constant. */
+    private static Stream<String> texts(XmlNode element) {
+        return Stream.concat(
+                Stream.of("Text", "Condition", "Value", "InitialValue", "ArraySize")
+                        .map(element::get),
+                Stream.of(element.text())
+                        .filter(_ -> element.tag().equals("ST") || element.tag().equals("Other")));
+    }
+
+    /** Returns the nearest of the wanted files in the first place that has one. */
+    private List<Path> best(String name, Predicate<Path> wanted, Path user) {
+        return placesFor(user)
+                .map(place -> place.get(name).stream().filter(wanted).toList())
+                .filter(found -> !found.isEmpty())
+                .findFirst()
+                .map(found -> nearest(found, user))
+                .orElse(List.of());
+    }
+
+    private Stream<ListMultimap<String, Path>> placesFor(Path user) {
+        return Stream.concat(Stream.of(filesBeside(user)), places.stream().map(Supplier::get));
+    }
+
+    private boolean isBuiltIn(Path file) {
+        return rootOf(file).filter(BuiltInTypes::replaces).isPresent();
+    }
+
+    private Optional<XmlNode> rootOf(Path file) {
+        return roots.computeIfAbsent(file, BlockTypeSearch::peek);
     }
 
     /** Returns the root of a file that may turn out not to be needed, and so may be damaged. */
-    static Optional<XmlNode> peek(Path file) {
+    private static Optional<XmlNode> peek(Path file) {
         try (InputStream content = Files.newInputStream(file)) {
             return Optional.of(
                     new SourceFile(file.toString(), content.readNBytes(Limit.TEXT_BYTES.maximum())).blockXml());
@@ -92,23 +222,10 @@ final class BlockTypeSearch {
         }
     }
 
-    private static String packageOf(Path file) {
-        return peek(file)
-                .flatMap(root -> root.first("CompilerInfo"))
-                .map(info -> info.get("packageName"))
-                .orElse("");
-    }
-
-    private static Path nearest(List<Path> files, Path user) throws IOException {
-        Comparator<Path> byNearness = Comparator.comparingInt(file -> sharedFolders(file, user));
-        Path best = files.stream().max(byNearness).orElseThrow();
-        for (Path other : files) {
-            if (byNearness.compare(other, best) == 0 && Files.mismatch(other, best) >= 0) {
-                throw new IOException(
-                        "it may be %s or %s; give the right one's folder with --library".formatted(best, other));
-            }
-        }
-        return best;
+    private static List<Path> nearest(List<Path> files, Path user) {
+        int most =
+                files.stream().mapToInt(file -> sharedFolders(file, user)).max().orElse(0);
+        return files.stream().filter(file -> sharedFolders(file, user) == most).toList();
     }
 
     private static int sharedFolders(Path one, Path other) {
@@ -162,12 +279,7 @@ final class BlockTypeSearch {
             throw new UncheckedIOException(e);
         }
         ListMultimap<String, Path> byType = ArrayListMultimap.create();
-        for (Path file : files.stream().sorted().toList()) {
-            Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
-            if (name.matches()) {
-                byType.put(name.group(2).equalsIgnoreCase("gcf") ? CONSTANTS : StLexer.upper(name.group(1)), file);
-            }
-        }
+        files.stream().sorted().forEach(file -> typeNamedBy(file.toString()).ifPresent(type -> byType.put(type, file)));
         return byType;
     }
 }

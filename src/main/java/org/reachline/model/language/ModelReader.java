@@ -140,9 +140,9 @@ public final class ModelReader {
         return prologueOf(file).startsLikeNet();
     }
 
-    /** Whether a regular file starts with something else than XML, and is not just blank. */
-    public static boolean looksUnlikeXml(Path file) throws IOException {
-        return prologueOf(file).startsUnlikeXml();
+    /** Whether a regular file starts with something else than IEC 61499, and is not just blank. */
+    public static boolean looksUnlikeBlock(Path file) throws IOException {
+        return prologueOf(file).startsUnlikeBlock();
     }
 
     private static SourceFile prologueOf(Path file) throws IOException {

@@ -38,11 +38,13 @@ record SourceFile(String name, byte[] stored) {
         return rootElement().equals("pnml");
     }
 
-    /** Whether what is stored starts unlike XML. A blank file does not, since it may be one that was lost. */
-    boolean startsUnlikeXml() {
+    /** Whether what is stored starts unlike a file of IEC 61499. A blank or cut one does not, since it may be one that was lost. */
+    boolean startsUnlikeBlock() {
+        String root = rootElement();
         return OTHER_START
-                .matcher(new String(stored, StandardCharsets.ISO_8859_1))
-                .lookingAt();
+                        .matcher(new String(stored, StandardCharsets.ISO_8859_1))
+                        .lookingAt()
+                || XmlNode.ROOTS.stream().noneMatch(known -> known.startsWith(root));
     }
 
     /** Whether it is a file of IEC 61499. */

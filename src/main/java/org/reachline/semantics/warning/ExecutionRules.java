@@ -1,9 +1,12 @@
 package org.reachline.semantics.warning;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
+import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.ReactionNames;
 
@@ -12,6 +15,8 @@ final class ExecutionRules {
     private static final String RULES =
             "function blocks run by the rules of 4diac FORTE 3: one queue, first in first out; "
                     + "a reaction takes no time, and no input comes during one; timers that are due together expire in any order";
+    private static final String EARLY_STOP =
+            "%s may be stopped or restarted in the reaction that starts it; that cancels it here, but FORTE misses it and lets the first start expire";
 
     private ExecutionRules() {}
 
@@ -23,20 +28,32 @@ final class ExecutionRules {
                                 net.places().get(place).name()));
     }
 
-    /** Returns at most one warning. The test tells the configurations in which it is not allowed. */
+    /**
+     * Returns at most one warning of the rules, and one for each timer that FORTE would not stop. The test tells the configurations in
+     * which they are not allowed.
+     */
     static List<Warning> of(Model model, IntPredicate judged) {
+        Map<String, Warning> bySubject = new LinkedHashMap<>();
         for (int index = 0; index < model.configurations().size(); index++) {
             Configuration net = model.configurations().get(index);
             for (Instance instance : judged.test(index) ? Standstill.basicInstances(net) : List.<Instance>of()) {
                 if (isController(net, instance)) {
-                    return List.of(new Warning(
-                            Warning.Kind.EXECUTION_RULES,
-                            instance.location(),
-                            RULES,
-                            List.of(new Warning.Subject("FORTE", null))));
+                    add(bySubject, "FORTE", instance.location(), RULES);
+                    instance.transitions().stream()
+                            .map(net.transitions()::get)
+                            .forEach(transition -> ReactionNames.stoppedEarly(transition.name())
+                                    .ifPresent(timer ->
+                                            add(bySubject, timer, transition.location(), EARLY_STOP.formatted(timer))));
                 }
             }
         }
-        return List.of();
+        return List.copyOf(bySubject.values());
+    }
+
+    private static void add(Map<String, Warning> bySubject, String subject, Location location, String message) {
+        bySubject.putIfAbsent(
+                subject,
+                new Warning(
+                        Warning.Kind.EXECUTION_RULES, location, message, List.of(new Warning.Subject(subject, null))));
     }
 }

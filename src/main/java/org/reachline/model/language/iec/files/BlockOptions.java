@@ -45,6 +45,12 @@ public record BlockOptions(List<String> lines) {
                 line -> checkArgument(Kind.startOf(line).isPresent(), "'%s' is no option of a function block", line));
     }
 
+    /** Whether the value of an {@link Kind#IO} option names the type of a definition. Without a package it names that of any. */
+    public static boolean namesType(String value, XmlNode definition, String type) {
+        return value.equalsIgnoreCase(type)
+                || value.equalsIgnoreCase(NameScope.of(definition).qualify(type));
+    }
+
     public List<String> values(Kind kind) {
         return lines.stream()
                 .filter(line -> Kind.startOf(line).orElseThrow() == kind)

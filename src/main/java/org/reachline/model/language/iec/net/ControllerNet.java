@@ -176,6 +176,7 @@ public final class ControllerNet {
                                 List.of(),
                                 true))
                         : List.of());
+        checks.warnOfIdleBlocks(controller, behaviour);
         controller.blocks().stream()
                 .filter(block -> block.kind != Block.Kind.SUBAPPLICATION || block.parent == null)
                 .flatMap(block ->

@@ -14,7 +14,9 @@ import java.util.Optional;
 import java.util.Set;
 import org.reachline.model.ReactionNames;
 import org.reachline.model.language.iec.network.Block;
+import org.reachline.model.language.iec.network.Controller;
 import org.reachline.model.language.iec.network.Ecc;
+import org.reachline.model.language.iec.run.Behaviour;
 import org.reachline.model.language.iec.run.Case;
 import org.reachline.model.language.iec.st.RuntimeFault;
 import org.reachline.model.language.iec.st.StValue;
@@ -60,6 +62,35 @@ final class DefaultChecks {
     void note(Case found, Name transition) {
         Optional.ofNullable(found.fault()).ifPresent(fault -> failOn(fault, transition));
         found.taken().forEach(taken -> takers.put(taken, transition));
+    }
+
+    /** Has a warning name each block that FORTE would never start, and each timer that it may not stop. */
+    void warnOfIdleBlocks(Controller controller, Behaviour behaviour) {
+        for (Block block : controller.blocks()) {
+            lackOf(block, controller, behaviour)
+                    .ifPresent(lack -> net.marker(
+                            net.name(block.pathOf(lack.marker()), block.instance.location()), List.of(), true));
+        }
+        behaviour.cases().stream()
+                .flatMap(found -> found.stoppedEarly().stream())
+                .distinct()
+                .forEach(timer -> net.marker(
+                        net.name(timer.pathOf(ReactionNames.earlyStop()), timer.instance.location()),
+                        List.of(),
+                        false));
+    }
+
+    private static Optional<ReactionNames.Lack> lackOf(Block block, Controller controller, Behaviour behaviour) {
+        if (!block.isMapped) {
+            return Optional.of(ReactionNames.Lack.MAPPING).filter(_ -> requireNonNull(block.parent).isMapped);
+        } else if (controller.boundary().neverSent.contains(block.eventInputs.get("INIT"))) {
+            return Optional.of(ReactionNames.Lack.INIT);
+        }
+        return Optional.ofNullable(block.service)
+                .flatMap(service -> service.initialized)
+                .map(behaviour.values()::get)
+                .filter(values -> !values.contains(StValue.ONE))
+                .map(_ -> ReactionNames.Lack.SERVICE);
     }
 
     /** A fault stops every block. Steps of the given transitions count as moves, so that this is not reported again for each. */

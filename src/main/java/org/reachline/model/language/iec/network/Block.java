@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.iec.files.XmlNode;
@@ -59,15 +60,36 @@ public final class Block {
     /** What a simple block does for each event. */
     public final Map<Event, List<Ecc.Action>> actions = new HashMap<>();
 
+    /** What the environment has last been sent of each input that goes with an event. It is filled like {@link #received}. */
+    public final Map<String, Variable> written = new LinkedHashMap<>();
+
+    /** False if it is in a system whose resource does not have it. It then never runs. */
+    public final boolean isMapped;
+
+    /** The element that names it and has its parameters. */
+    public final XmlNode instance;
+
     final XmlNode definition;
 
+    boolean isPlug;
+
+    public @Nullable IoService service;
     public @Nullable Ecc ecc;
     public @Nullable Cell timer;
 
     /** The adapter at the other end of this one's connection. */
     public @Nullable Block peer;
 
-    Block(String path, Kind kind, String type, @Nullable Block parent, XmlNode definition) {
+    Block(
+            String path,
+            Kind kind,
+            String type,
+            @Nullable Block parent,
+            XmlNode instance,
+            XmlNode definition,
+            boolean isMapped) {
+        this.instance = instance;
+        this.isMapped = isMapped;
         this.path = path;
         this.kind = kind;
         this.type = type;
@@ -83,6 +105,13 @@ public final class Block {
     /** Returns this block and all within it. */
     public Stream<Block> subtree() {
         return Stream.concat(Stream.of(this), children.values().stream().flatMap(Block::subtree));
+    }
+
+    /** Returns the standard function that it applies to its inputs, if it has no body. */
+    Optional<String> function() {
+        return kind == Kind.SIMPLE && !BuiltInTypes.hasBody(definition)
+                ? BuiltInTypes.functionOf(type)
+                : Optional.empty();
     }
 
     /** Whether it runs algorithms of its own. */

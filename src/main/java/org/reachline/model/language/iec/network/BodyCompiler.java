@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.Cell;
@@ -70,20 +71,28 @@ final class BodyCompiler implements StNames {
                         block.eventOutputs.get("CNF"))));
     }
 
-    /** Without a state of its name, an event runs the algorithm of its name or else the first, and sends the output at its position. */
+    /**
+     * Without a state of its name, an event runs the algorithm of its name, and sends the first output of its type or else the
+     * first, as 4diac converts such a file. The only algorithm of a block with one event may have any name.
+     */
     private void simple(XmlNode body) {
-        Map<String, XmlNode> states = new HashMap<>();
-        body.all("ECState").forEach(state -> states.put(state.key(), state));
+        for (XmlNode state : body.all("ECState")) {
+            Event input = block.eventInputs.get(state.key());
+            if (input == null || block.actions.put(input, actions(state)) != null) {
+                throw state.error(
+                        "the state %s must be the only one that is named like an event input".formatted(state.name()));
+            }
+        }
         List<Event> outputs = List.copyOf(block.eventOutputs.values());
-        int position = 0;
         for (Event input : block.eventInputs.values()) {
-            XmlNode state = states.get(input.key());
-            String name = algorithms.containsKey(input.key())
-                    ? input.key()
-                    : algorithms.keySet().stream().findFirst().orElse("");
-            Event output = outputs.isEmpty() ? null : outputs.get(Math.min(position++, outputs.size() - 1));
-            block.actions.put(
-                    input, state == null ? List.of(new Ecc.Action(algorithm(name, body), output)) : actions(state));
+            String name = algorithms.isEmpty() || (algorithms.size() == 1 && block.eventInputs.size() == 1)
+                    ? algorithms.keySet().stream().findFirst().orElse("")
+                    : input.key();
+            Event output = Stream.concat(
+                            outputs.stream().filter(other -> other.type.equals(input.type)), outputs.stream())
+                    .findFirst()
+                    .orElse(null);
+            block.actions.computeIfAbsent(input, _ -> List.of(new Ecc.Action(algorithm(name, body), output)));
         }
     }
 
@@ -174,7 +183,7 @@ final class BodyCompiler implements StNames {
 
     @Override
     public Optional<Variable> constant(String name) {
-        return declarations.constant(name);
+        return declarations.namesIn(block.definition).constant(name);
     }
 
     @Override

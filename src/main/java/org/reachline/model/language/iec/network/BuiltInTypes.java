@@ -7,17 +7,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Location;
+import org.reachline.model.language.iec.files.NameScope;
 import org.reachline.model.language.iec.files.XmlNode;
+import org.reachline.model.language.iec.st.StLexer;
 import org.reachline.model.language.iec.st.StOperators;
 
 /**
  * The types whose behaviour no file gives: timers, those that a runtime makes up from their name, and the blocks of the standard
  * functions. All others are read from the user's library, since they change between releases of 4diac. Names are in upper case.
  */
-final class BuiltInTypes {
+public final class BuiltInTypes {
     static final Set<String> TIMERS = Set.of("E_DELAY", "E_RDELAY", "E_CYCLE");
     static final String RESTART = "E_RESTART";
 
@@ -31,6 +34,49 @@ final class BuiltInTypes {
 
     BuiltInTypes(Location location) {
         this.location = location;
+    }
+
+    /** Whether the root of a file is of a type that is built in. Such a file only repeats what FORTE has. */
+    public static boolean replaces(XmlNode file) {
+        return isStandard(file) && has(StLexer.upper(file.get("Name")));
+    }
+
+    public static boolean has(String type) {
+        return TIMERS.contains(type)
+                || type.equals(RESTART)
+                || NUMBERED.matcher(type).matches();
+    }
+
+    /** Whether a definition is the standard library's, and not a user's namesake. The library of 4diac 2 has no packages. */
+    static boolean isStandard(XmlNode definition) {
+        NameScope scope = NameScope.of(definition);
+        return scope.isStandard() || (scope.own().isEmpty() && (!hasBody(definition) || isStandardCycle(definition)));
+    }
+
+    static boolean hasBody(XmlNode definition) {
+        return definition
+                .first("BasicFB", "SimpleFB", "FBNetwork", "SubAppNetwork")
+                .isPresent();
+    }
+
+    /** The library draws E_CYCLE as a delay that starts itself again, though FORTE has a timer for it. */
+    private static boolean isStandardCycle(XmlNode definition) {
+        return definition.get("Name").equals("E_CYCLE")
+                && definition.within("FBNetwork", "FB").stream()
+                        .map(block -> block.get("Type"))
+                        .toList()
+                        .equals(List.of("E_DELAY"))
+                && definition
+                        .subtree()
+                        .filter(element -> element.tag().equals("Connection"))
+                        .map(line -> (line.get("Source") + ">" + line.get("Destination")).replaceAll("\\w+\\.", "."))
+                        .collect(Collectors.toSet())
+                        .equals(Set.of("START>.START", "STOP>.STOP", ".EO>.START", ".EO>EO", "DT>.DT"));
+    }
+
+    /** Whether it is a process output such as QX, which writes its pin on INIT too. */
+    static boolean isProcessOutput(String type) {
+        return type.matches("(LOGIBUS_)?Q[XBWDL]");
     }
 
     static boolean isIo(String type) {

@@ -31,20 +31,23 @@ public record Controller(String name, List<Block> blocks, ControllerInterface bo
         if (applications.size() > (isSystem ? 1 : 0)) {
             throw file.error("only a system has applications, and only one can be chosen");
         }
-        XmlNode definition =
-                isSystem ? new SystemFile(file).select(applications.stream().findFirst()) : file;
-        Declarations declarations = new Declarations(types.constantFiles());
-        Wiring wiring = new Wiring();
-        Block top = new BlockBuilder(types, declarations, wiring, options).top(definition);
+        Deployment deployment =
+                isSystem ? new SystemFile(file).select(applications.stream().findFirst()) : Deployment.alone(file);
+        XmlNode definition = deployment.definition();
+        Declarations declarations = new Declarations(new GlobalConstants(types));
+        DrawnConnections connections = new DrawnConnections();
+        Block top = new BlockBuilder(types, declarations, connections, deployment, options).top();
         List<Block> blocks = top.subtree().toList();
-        GenericTypes.resolve(top, wiring.data);
+        Wiring wiring = new Wiring(top, connections);
+        wiring.giveTypesAndValues();
         options.values(BlockOptions.Kind.RANGE).forEach(line -> applyRange(line, blocks, declarations, definition));
-        Map<String, Variable> inputs = wiring.resolve(top);
+        Map<String, Variable> inputs = wiring.resolve(deployment.order());
         blocks.stream().filter(Block::hasAlgorithms).forEach(block -> new BodyCompiler(block, declarations).compile());
         return new Controller(
                 definition.name(),
                 blocks,
-                new ControllerInterface(top, inputs, wiring.driven, options),
+                new ControllerInterface(
+                        top, inputs, connections.eventLines.keySet(), deployment.hasResource(), options),
                 definition.location());
     }
 
@@ -78,7 +81,13 @@ public record Controller(String name, List<Block> blocks, ControllerInterface bo
                     "the range '%s' does not fit the type %s"
                             .formatted(line, variable.type().name()));
         }
-        variable.cells().forEach(cell -> cell.range = new Cell.Range(least, greatest));
+        Cell.Range range = new Cell.Range(least, greatest);
+        for (Cell cell : variable.cells()) {
+            if (cell.range != null && !cell.range.equals(range)) {
+                throw top.error("%s has two ranges, of which '%s' is the second".formatted(variable.name(), line));
+            }
+            cell.range = range;
+        }
     }
 
     /** A time may be written without {@code T#}. */

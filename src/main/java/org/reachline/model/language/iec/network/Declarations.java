@@ -1,11 +1,8 @@
 package org.reachline.model.language.iec.network;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,22 +24,15 @@ import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.iec.st.Variable;
 
 /** Reads declarations of variables with their initial values, and knows the global constants. Not thread-safe. */
-final class Declarations implements StNames {
+final class Declarations {
     private static final Pattern BOUNDS = Pattern.compile("(?:(.+?)\\.\\.)?(.+)");
 
-    /** A global constant, and the name of its file's group of them. */
-    private record Constant(String group, XmlNode declaration) {}
-
-    private final ListMultimap<String, Constant> constants = ArrayListMultimap.create();
-    private final Map<String, Variable> evaluated = new HashMap<>();
+    private final GlobalConstants constants;
+    private final IdentityHashMap<XmlNode, Variable> evaluated = new IdentityHashMap<>();
     private int nesting;
 
-    Declarations(List<XmlNode> constantFiles) {
-        for (XmlNode file : constantFiles) {
-            file.within("GlobalConstants", "VarDeclaration")
-                    .forEach(declaration -> constants.put(
-                            declaration.key(), new Constant(StLexer.upper(file.get("Name")), declaration)));
-        }
+    Declarations(GlobalConstants constants) {
+        this.constants = constants;
     }
 
     /** Returns the tokens of an attribute. Some editors have escaped it more than once. */
@@ -101,7 +91,8 @@ final class Declarations implements StNames {
     /** Works out a constant expression, if that can be done. */
     Optional<Long> number(String text, XmlNode near) {
         try {
-            List<StTerm> terms = new StExpressions(new StLexer(text, near.location(), false), this).initialValue();
+            List<StTerm> terms =
+                    new StExpressions(new StLexer(text, near.location(), false), namesIn(near)).initialValue();
             return terms.size() == 1 && valueOf(terms.getFirst()) instanceof StValue.Known(long number)
                     ? Optional.of(number)
                     : Optional.empty();
@@ -116,7 +107,7 @@ final class Declarations implements StNames {
             return;
         }
         try {
-            List<StTerm> terms = new StExpressions(tokens(element, attribute), this).initialValue();
+            List<StTerm> terms = new StExpressions(tokens(element, attribute), namesIn(element)).initialValue();
             for (int index = 0; index < Math.min(terms.size(), variable.cells().size()); index++) {
                 Cell cell = variable.cells().get(index);
                 StTerm term = terms.get(index);
@@ -136,33 +127,30 @@ final class Declarations implements StNames {
         return term.look(new CellStore(cell -> cell.initial));
     }
 
-    @Override
-    public Optional<Variable> variable(String name) {
-        return Optional.empty();
+    /** Returns the global constants, as the file of an element names them. */
+    StNames namesIn(XmlNode user) {
+        return new StNames() {
+            @Override
+            public Optional<Variable> variable(String name) {
+                return Optional.empty();
+            }
+
+            @Override
+            public Optional<Variable> constant(String name) {
+                return constants.find(name, user).map(Declarations.this::evaluate);
+            }
+        };
     }
 
-    @Override
-    public Optional<Variable> constant(String name) {
-        String simple = StLexer.simpleName(name);
-        List<Constant> named = constants.get(simple);
-        List<Constant> inGroup = named.stream()
-                .filter(constant -> ("::" + name).endsWith("::" + constant.group() + "::" + simple))
-                .toList();
-        List<XmlNode> candidates = (inGroup.isEmpty() ? named : inGroup)
-                .stream().map(Constant::declaration).toList();
-        if (candidates.isEmpty() || evaluated.containsKey(name)) {
-            return Optional.ofNullable(evaluated.get(name));
+    private Variable evaluate(XmlNode constant) {
+        Variable value = evaluated.get(constant);
+        if (value == null) {
+            Limit.NESTING.check(nesting + 1L, constant.location());
+            nesting++;
+            value = declare(constant.name(), constant, null);
+            nesting--;
+            evaluated.put(constant, value);
         }
-        XmlNode declaration = candidates.getFirst();
-        for (XmlNode other : candidates) {
-            if (!other.get("InitialValue").equals(declaration.get("InitialValue"))) {
-                throw other.error("the constant %s has another value at %s".formatted(name, declaration.location()));
-            }
-        }
-        Limit.NESTING.check(nesting + 1L, declaration.location());
-        nesting++;
-        evaluated.put(name, declare(declaration.name(), declaration, null));
-        nesting--;
-        return Optional.of(evaluated.get(name));
+        return value;
     }
 }

@@ -1,65 +1,191 @@
 package org.reachline.model.language.iec.network;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.DataType;
-import org.reachline.model.language.iec.st.StOperators;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.iec.st.Variable;
 
-/** Gives each variable of a type such as ANY_NUM the type of what it is wired to. */
+/**
+ * Gives each variable of a type such as ANY_NUM the type that its values have in FORTE. Types flow with the data: an input has that
+ * of its wire, and a result that of its operands. Only a value from outside has the type of its consumer. Use once.
+ */
 final class GenericTypes {
-    private GenericTypes() {}
+    /** Functions whose result has the type of their first input. */
+    private static final Set<String> LIKE_FIRST = Set.of("SHL", "SHR", "ROL", "ROR", "EXPT");
 
-    static void resolve(Block top, Map<Wiring.Pin, Wiring.Pin> connections) {
-        List<Block> computing = top.subtree().filter(Block::hasAlgorithms).toList();
-        for (boolean changed = true; changed; ) {
-            changed = false;
-            for (Map.Entry<Wiring.Pin, Wiring.Pin> connection : connections.entrySet()) {
-                Variable to = connection.getKey().variable();
-                Variable from = connection.getValue().variable();
-                changed |= give(to, from.type());
-                changed |= give(from, to.type());
-            }
-            if (!changed) {
-                for (Block block : computing) {
-                    changed |= unify(block);
+    /** Functions that pass on one of the inputs after their first, in its own type. */
+    private static final Set<String> CHOOSING = Set.of("SEL", "MUX");
+
+    private final List<Block> blocks;
+
+    /** The source of each connection between blocks, by its destination. */
+    private final Map<Pin, Pin> wires;
+
+    /** The pin of a subapplication from which an input has its first value. */
+    private final Map<Pin, Pin> valued;
+
+    /** The blocks that the user has given a type. */
+    private final Set<Block> configured = new HashSet<>();
+
+    private final LimitedTotal steps = new LimitedTotal(Limit.ELEMENTS);
+
+    GenericTypes(List<Block> all, Map<Pin, Pin> wires, Map<Pin, Pin> valued) {
+        blocks = all.stream()
+                .filter(block -> !generic(block.variables).isEmpty())
+                .toList();
+        this.wires = wires;
+        this.valued = valued;
+    }
+
+    void resolve() {
+        // 4diac gives F_MOVE its type in this way.
+        for (Block block : blocks) {
+            for (XmlNode attribute : block.instance.all("Attribute")) {
+                if (attribute.get("Name").equals("DataType")) {
+                    generic(block.variables)
+                            .forEach(variable -> give(variable, DataType.named(attribute.get("Value"))));
+                    configured.add(block);
                 }
             }
         }
+        while (flowForward() || takeFromConsumers() || takeFromNeighbours()) {
+            steps.spend(blocks.size(), blocks.getFirst().instance.location());
+        }
+        blocks.forEach(this::finish);
     }
 
-    /** The generic variables of a block that are still open take the widest type of the others. */
-    private static boolean unify(Block block) {
-        boolean compares = BuiltInTypes.functionOf(block.type)
-                .filter(StOperators::isComparison)
-                .isPresent();
-        List<Variable> generic = (compares ? block.inputs : block.variables)
-                .values().stream()
-                        .filter(variable -> variable.declared().isGeneric())
-                        .toList();
-        DataType widest = generic.stream()
-                .map(Variable::type)
-                .filter(type -> !type.isGeneric())
-                .max(Comparator.comparingInt(type -> type.isTracked() ? type.bits() : Integer.MAX_VALUE))
-                .orElse(DataType.ANY_INT);
+    private boolean flowForward() {
         boolean changed = false;
-        for (Variable variable : generic) {
-            changed |= give(variable, widest);
+        for (Block block : blocks) {
+            if (configured.contains(block)) {
+                continue;
+            }
+            for (String key : block.variables.keySet()) {
+                Pin pin = new Pin(block, key);
+                Pin source = wires.getOrDefault(pin, valued.get(pin));
+                changed |=
+                        source != null && give(pin.variable(), source.variable().type());
+            }
+            Optional<DataType> result = block.hasAlgorithms() ? widest(operands(block)) : Optional.empty();
+            for (Variable output : result.isPresent() ? generic(block.outputs) : List.<Variable>of()) {
+                changed |= give(output, result.orElseThrow());
+            }
         }
         return changed;
     }
 
-    /** Returns whether the variable was generic, and is no longer. */
-    static boolean give(Variable variable, DataType type) {
-        if (!variable.type().isGeneric() || type.isGeneric()) {
+    private boolean takeFromConsumers() {
+        boolean changed = false;
+        for (Map.Entry<Pin, Pin> wire : wires.entrySet()) {
+            Variable source = wire.getValue().variable();
+            changed |= source.type().isGeneric()
+                    && give(source, wire.getKey().variable().type());
+        }
+        return changed;
+    }
+
+    /** What is still open in a block that computes takes the widest type of its others. */
+    private boolean takeFromNeighbours() {
+        for (Block block : blocks) {
+            List<Variable> variables = generic(block.variables);
+            Optional<DataType> widest = block.hasAlgorithms() ? widest(variables) : Optional.empty();
+            List<Variable> open = variables.stream()
+                    .filter(variable -> variable.type().isGeneric())
+                    .toList();
+            if (widest.isPresent() && !open.isEmpty()) {
+                open.forEach(variable -> give(variable, widest.orElseThrow()));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the inputs that decide the type of a block's result. */
+    private static List<Variable> operands(Block block) {
+        String function = block.function().orElse("");
+        List<Variable> inputs = List.copyOf(block.inputs.values());
+        if (inputs.isEmpty() || function.equals("TRUNC")) {
+            return List.of();
+        }
+        return LIKE_FIRST.contains(function)
+                ? inputs.subList(0, 1)
+                : CHOOSING.contains(function) ? inputs.subList(1, inputs.size()) : generic(block.inputs);
+    }
+
+    private static Optional<DataType> widest(List<Variable> variables) {
+        return variables.stream()
+                .map(Variable::type)
+                .filter(type -> !type.isGeneric())
+                .max(Comparator.comparing((DataType type) -> type.equals(DataType.TIME))
+                        .thenComparingInt(type -> type.isTracked() ? type.bits() : Integer.MAX_VALUE));
+    }
+
+    private void finish(Block block) {
+        for (Variable variable : generic(block.variables)) {
+            for (Cell cell : variable.cells()) {
+                StValue fitted = cell.type.fit(cell.initial);
+                if (fitted instanceof StValue.Known && !fitted.equals(cell.initial)) {
+                    throw block.instance.error(
+                            "the value of %s does not fit its type, %s".formatted(variable.name(), cell.type.name()));
+                }
+                cell.initial = fitted;
+            }
+        }
+        block.function().ifPresent(function -> requireOneType(block, function));
+    }
+
+    /** FORTE logs an error and has no result, unless one operand's type holds the other's. */
+    private void requireOneType(Block block, String function) {
+        DataType common = null;
+        for (Variable operand : operands(block)) {
+            DataType type = operand.type();
+            boolean scalesTime = DataType.TIME.equals(common) && (function.equals("MUL") || function.equals("DIV"));
+            if (!type.isTracked() || type.isGeneric() || scalesTime || type.equals(common)) {
+                continue;
+            } else if (common != null && CHOOSING.contains(function) && feedsGenericInput(block)) {
+                throw block.instance.unsupported("%s, whose result is now %s and now %s; give its inputs one type"
+                        .formatted(block.path, common.name(), type.name()));
+            } else if (common == null || PinTypes.accepts(type, common)) {
+                common = type;
+            } else if (!PinTypes.accepts(common, type)) {
+                throw block.instance.error("%s gets the types %s and %s, of which neither holds the other; convert one"
+                        .formatted(block.path, common.name(), type.name()));
+            }
+        }
+    }
+
+    private boolean feedsGenericInput(Block block) {
+        steps.spend(wires.size() / 100, block.instance.location());
+        return wires.entrySet().stream()
+                .anyMatch(wire -> wire.getValue().block() == block
+                        && wire.getKey().variable().declared().isGeneric());
+    }
+
+    private static List<Variable> generic(Map<String, Variable> variables) {
+        return variables.values().stream()
+                .filter(variable ->
+                        variable.declared().isGeneric() && !variable.cells().isEmpty())
+                .toList();
+    }
+
+    /** Returns whether that has changed the variable's type. */
+    private static boolean give(Variable variable, DataType type) {
+        if (!variable.declared().isGeneric()
+                || variable.cells().isEmpty()
+                || type.isGeneric()
+                || variable.type().equals(type)) {
             return false;
         }
-        for (Cell cell : variable.cells()) {
-            cell.type = type;
-            cell.initial = type.fit(cell.initial);
-        }
+        variable.cells().forEach(cell -> cell.type = type);
         return true;
     }
 }

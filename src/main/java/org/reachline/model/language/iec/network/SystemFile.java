@@ -10,53 +10,60 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.Spelling;
 import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.StLexer;
 
-/**
- * Turns a system into one subapplication: its applications, and what their resource adds to them. A resource has a block START of
- * the type E_RESTART, and may have further blocks and connections.
- */
-final class SystemFile {
-    private static final List<String> CONNECTIONS =
-            List.of("EventConnections", "DataConnections", "AdapterConnections");
-
+/** Chooses the applications of a system that are checked, and finds the resource that they are mapped to. */
+public final class SystemFile {
     private final XmlNode system;
+    private final Map<String, XmlNode> applications = new LinkedHashMap<>();
 
     /** The resources by the keys of their paths. */
     private final Map<String, XmlNode> resources = new LinkedHashMap<>();
 
-    SystemFile(XmlNode system) {
+    public SystemFile(XmlNode system) {
         this.system = system;
+        system.all("Application").forEach(application -> putOnce(applications, application.key(), application));
         for (XmlNode device : system.all("Device")) {
-            device.all("Resource").forEach(resource -> resources.put(device.key() + "." + resource.key(), resource));
+            device.all("Resource")
+                    .forEach(resource -> putOnce(resources, device.key() + "." + resource.key(), resource));
+            ResourceNetwork.blocksOf(device).forEach(block -> {
+                throw block.unsupported("the block " + block.name() + ", which is in a device but in no resource");
+            });
         }
     }
 
+    private static void putOnce(Map<String, XmlNode> elements, String key, XmlNode element) {
+        if (elements.put(key, element) != null) {
+            throw element.error("the %s %s is declared twice".formatted(element.tag(), element.name()));
+        }
+    }
+
+    public List<XmlNode> applicationsWithBlocks() {
+        return applications.values().stream()
+                .filter(application -> !ResourceNetwork.blocksOf(application).isEmpty())
+                .toList();
+    }
+
     /** Takes the path of an application or of a subapplication in one, or else means all applications. */
-    XmlNode select(Optional<String> path) {
-        List<XmlNode> applications = system.all("Application");
+    Deployment select(Optional<String> path) {
         if (path.isEmpty()) {
-            return withResource(applications.stream()
-                    .filter(application -> !blocksOf(application).isEmpty())
-                    .toList());
+            return deploy(applicationsWithBlocks(), true);
         }
         List<String> names = Splitter.on('.').splitToList(path.get());
-        XmlNode chosen = named(applications, names.getFirst());
+        XmlNode chosen = named(List.copyOf(applications.values()), names.getFirst());
         if (names.size() == 1) {
-            return withResource(List.of(chosen));
+            return deploy(List.of(chosen), false);
         }
         for (String name : names.subList(1, names.size())) {
             chosen = named(
-                    blocksOf(chosen).stream()
+                    ResourceNetwork.blocksOf(chosen).stream()
                             .filter(part -> part.get("Type").isEmpty())
                             .toList(),
                     name);
         }
-        return chosen;
+        return Deployment.alone(chosen);
     }
 
     private XmlNode named(List<XmlNode> candidates, String name) {
@@ -68,46 +75,45 @@ final class SystemFile {
                                 name, candidates.stream().map(XmlNode::name).toList())));
     }
 
-    private static Stream<XmlNode> partsOf(XmlNode owner) {
-        return owner.all("SubAppNetwork", "FBNetwork").stream().flatMap(network -> network.children().stream());
-    }
-
-    private static List<XmlNode> blocksOf(XmlNode owner) {
-        return partsOf(owner)
-                .filter(part -> part.tag().equals("FB") || part.tag().equals("SubApp"))
-                .toList();
-    }
-
-    private XmlNode withResource(List<XmlNode> applications) {
-        boolean single = applications.size() == 1;
-        List<XmlNode> parts = new ArrayList<>(
-                single
-                        ? partsOf(applications.getFirst()).toList()
-                        : applications.stream()
-                                .map(application -> renamed(application, "SubApp", Map.of()))
-                                .toList());
-        // The path that each mapped block has here, by the names that a resource may have for it.
-        Map<String, String> mapped = new HashMap<>();
+    private Deployment deploy(List<XmlNode> chosen, boolean isAll) {
+        Map<String, XmlNode> blocks = new HashMap<>();
+        chosen.forEach(application -> ResourceNetwork.blocksOf(application)
+                .forEach(block -> blocks.put(application.key() + "." + block.key(), block)));
+        Set<String> chosenKeys = Set.copyOf(chosen.stream().map(XmlNode::key).toList());
         Map<String, XmlNode> used = new LinkedHashMap<>();
-        List<String> foreign = new ArrayList<>();
-        for (XmlNode mapping : system.all("Mapping")) {
-            String from = StLexer.upper(mapping.get("From"));
-            String to = StLexer.upper(mapping.get("To"));
-            String inApplication = from.substring(from.indexOf('.') + 1);
-            for (String resource : resources.keySet()) {
-                if ((to + ".").startsWith(resource + ".")) {
-                    String there = to.equals(resource) ? inApplication : to.substring(resource.length() + 1);
-                    if (applications.stream().anyMatch(application -> from.startsWith(application.key() + "."))) {
-                        used.putIfAbsent(resource, mapping);
-                        Stream.of(from, there).forEach(name -> mapped.put(name, single ? inApplication : from));
-                    } else {
-                        foreign.addAll(List.of(from, there));
-                    }
+        Map<String, List<ResourceNetwork.Mapping>> mappings = new HashMap<>();
+        Map<String, String> targets = new HashMap<>();
+        for (XmlNode line : system.all("Mapping")) {
+            String from = StLexer.upper(line.get("From"));
+            String application = from.replaceFirst("\\..*", "");
+            List<String> to = Splitter.on('.').limit(3).splitToList(StLexer.upper(line.get("To")));
+            String resource = String.join(".", to.subList(0, Math.min(2, to.size())));
+            if (chosenKeys.contains(application) || !applications.containsKey(application)) {
+                if (!blocks.containsKey(from)) {
+                    throw line.error("this mapping names %s, which is no block at the top of an application"
+                            .formatted(line.get("From")));
+                } else if (!resources.containsKey(resource)) {
+                    throw line.error("this mapping leads to %s, which is no resource".formatted(line.get("To")));
                 }
+                used.putIfAbsent(resource, line);
+            }
+            if (!resource.equals(targets.put(from, resource))) {
+                mappings.computeIfAbsent(resource, _ -> new ArrayList<>())
+                        .add(new ResourceNetwork.Mapping(from, to.size() > 2 ? to.getLast() : from, blocks.get(from)));
             }
         }
-        if (applications.isEmpty()) {
-            resources.forEach((key, resource) -> blocksOf(resource).forEach(block -> used.putIfAbsent(key, block)));
+        if (isAll) {
+            boolean anyMapped = !used.isEmpty() || chosen.isEmpty();
+            resources.forEach((key, resource) -> ResourceNetwork.blocksOf(resource).stream()
+                    .filter(block -> !block.key().equals(ResourceNetwork.START))
+                    .forEach(block -> {
+                        if (!anyMapped) {
+                            throw block.unsupported(
+                                    "the block %s of a resource, beside applications that are not mapped; choose one with --application"
+                                            .formatted(block.name()));
+                        }
+                        used.putIfAbsent(key, block);
+                    }));
         }
         if (used.size() > 1) {
             throw List.copyOf(used.values())
@@ -115,69 +121,16 @@ final class SystemFile {
                     .unsupported("several resources (%s), each with its own queue; choose a part with --application"
                             .formatted(String.join(", ", used.keySet())));
         }
-        used.keySet()
-                .forEach(key -> parts.addAll(additions(requireNonNull(resources.get(key)), mapped, foreign, parts)));
-        XmlNode top = single ? applications.getFirst() : system;
-        if (parts.isEmpty()) {
-            throw system.error("the system has no function block");
+        XmlNode top = chosen.size() == 1 ? chosen.getFirst() : system;
+        if (used.isEmpty()
+                && chosen.stream().flatMap(ResourceNetwork::partsOf).findAny().isEmpty()) {
+            throw top.error("the %s has no function block".formatted(top == system ? "system" : "application"));
         }
-        XmlNode network = new XmlNode("SubAppNetwork", Map.of(), "", parts, top.location());
-        return new XmlNode("Application", top.attributes(), "", List.of(network), top.location());
-    }
-
-    /** Returns a resource's own blocks, and the connections that they take part in. All others repeat those of an application. */
-    private static List<XmlNode> additions(
-            XmlNode resource, Map<String, String> mapped, List<String> foreign, List<XmlNode> present) {
-        List<XmlNode> own = new ArrayList<>(blocksOf(resource).stream()
-                .filter(block -> !mapped.containsKey(block.key()) && !foreign.contains(block.key()))
-                .toList());
-        if (own.stream().noneMatch(block -> block.key().equals("START"))) {
-            own.add(new XmlNode(
-                    "FB", Map.of("name", "START", "type", BuiltInTypes.RESTART), "", List.of(), resource.location()));
-        }
-        Set<String> taken =
-                present.stream().map(part -> StLexer.upper(part.get("Name"))).collect(Collectors.toSet());
-        Map<String, String> paths = new HashMap<>(mapped);
-        List<XmlNode> added = new ArrayList<>();
-        for (XmlNode block : own) {
-            String name = taken.contains(block.key()) ? resource.name() + "_" + block.name() : block.name();
-            paths.put(block.key(), name);
-            added.add(renamed(block, block.tag(), Map.of("name", name)));
-        }
-        for (XmlNode group : partsOf(resource)
-                .filter(part -> CONNECTIONS.contains(part.tag()))
-                .toList()) {
-            List<XmlNode> connections = new ArrayList<>();
-            for (XmlNode connection : group.all("Connection")) {
-                List<String> blocks = Stream.of("Source", "Destination")
-                        .map(end -> blockOf(connection.get(end)))
-                        .toList();
-                if (!mapped.keySet().containsAll(blocks) && blocks.stream().noneMatch(foreign::contains)) {
-                    connections.add(renamed(
-                            connection,
-                            connection.tag(),
-                            Map.of(
-                                    "source", moved(connection.get("Source"), paths),
-                                    "destination", moved(connection.get("Destination"), paths))));
-                }
-            }
-            added.add(new XmlNode(group.tag(), Map.of(), "", connections, group.location()));
-        }
-        return added;
-    }
-
-    private static String blockOf(String pin) {
-        return StLexer.upper(pin.substring(0, Math.max(0, pin.lastIndexOf('.'))));
-    }
-
-    private static String moved(String pin, Map<String, String> paths) {
-        String block = paths.get(blockOf(pin));
-        return block == null ? pin : block + pin.substring(pin.lastIndexOf('.'));
-    }
-
-    private static XmlNode renamed(XmlNode element, String tag, Map<String, String> changes) {
-        Map<String, String> attributes = new HashMap<>(element.attributes());
-        attributes.putAll(changes);
-        return new XmlNode(tag, attributes, element.text(), element.children(), element.location());
+        return used.keySet().stream()
+                .findFirst()
+                .map(key -> new ResourceNetwork(
+                                requireNonNull(resources.get(key)), mappings.getOrDefault(key, List.of()), chosen)
+                        .deployment(top))
+                .orElseGet(() -> Deployment.alone(top == system ? ResourceNetwork.application(system, chosen) : top));
     }
 }

@@ -2,165 +2,175 @@ package org.reachline.model.language.iec.network;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.diagnostic.ModelException;
-import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.CellStore;
 import org.reachline.model.language.iec.st.StLexer;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.iec.st.Variable;
 
-/** Gathers the connections of all networks, and then follows them through subapplications, which are only wiring. Use once. */
+/** Joins the blocks as 4diac deploys them: it follows the connections through subapplications, which FORTE never sees. Use once. */
 final class Wiring {
-    /** A variable of a block, by its key. */
-    record Pin(Block block, String key) {
-        Variable variable() {
-            return requireNonNull(block.variables.get(key));
-        }
+    private final Block top;
+    private final List<Block> blocks;
+    private final DrawnConnections connections;
+    private final LimitedTotal steps = new LimitedTotal(Limit.ELEMENTS);
+
+    /** The source of each data connection between blocks, by its destination. */
+    private final Map<Pin, Pin> wires = new LinkedHashMap<>();
+
+    Wiring(Block top, DrawnConnections connections) {
+        this.top = top;
+        this.connections = connections;
+        blocks = top.subtree().toList();
     }
 
-    /** The source of each data connection, by its destination. */
-    final Map<Pin, Pin> data = new LinkedHashMap<>();
-
-    /** The events at which a connection ends. */
-    final Set<Event> driven = new HashSet<>();
-
-    /** The destination of each adapter connection, by its source. */
-    private final Map<Block, Block> adapters = new LinkedHashMap<>();
-
-    void connect(Block owner, XmlNode network) {
-        for (XmlNode connection : network.within("EventConnections", "Connection")) {
-            Pin from = end(owner, connection, "Source");
-            Pin to = end(owner, connection, "Destination");
-            Event source =
-                    find(from, connection, "event", block -> block == owner ? block.eventInputs : block.eventOutputs);
-            Event destination =
-                    find(to, connection, "event", block -> block == owner ? block.eventOutputs : block.eventInputs);
-            source.destinations.add(destination);
-            driven.add(destination);
-        }
-        for (XmlNode connection : network.within("DataConnections", "Connection")) {
-            Pin from = end(owner, connection, "Source");
-            Pin to = end(owner, connection, "Destination");
-            var _ = find(from, connection, "variable", block -> block.variables);
-            var _ = find(to, connection, "variable", block -> block.variables);
-            Pin earlier = data.put(to, from);
-            if (earlier != null && !earlier.equals(from)) {
-                throw connection.error(to.variable().name() + " has two sources");
-            }
-            connection.all("Attribute").stream()
-                    .filter(attribute -> attribute.get("Name").endsWith("Negated")
-                            && attribute.get("Value").equalsIgnoreCase("true"))
-                    .forEach(attribute -> {
-                        throw attribute.unsupported(
-                                "the negated connection to " + to.variable().name());
-                    });
-        }
-        for (XmlNode connection : network.within("AdapterConnections", "Connection")) {
-            Block from = find(end(owner, connection, "Source"), connection, "adapter", block -> block.children);
-            Block to = find(end(owner, connection, "Destination"), connection, "adapter", block -> block.children);
-            if (from.kind != Block.Kind.ADAPTER || to.kind != Block.Kind.ADAPTER || !from.type.equals(to.type)) {
-                throw connection.error(from.path + " and " + to.path + " are no adapters of one type");
-            }
-            Block earlier = adapters.put(from, to);
-            if (earlier != null && earlier != to) {
-                throw connection.error("the adapter " + from.path + " has two connections");
-            }
-        }
+    /** Call it first. */
+    void giveTypesAndValues() {
+        Map<Pin, Pin> valued = new LinkedHashMap<>();
+        connections.data.keySet().stream().filter(pin -> !isWiring(pin.block())).forEach(pin -> {
+            sourceOf(pin).ifPresent(source -> wires.put(pin, source));
+            outermostInput(pin).ifPresent(input -> valued.put(pin, input));
+        });
+        new GenericTypes(blocks, wires, valued).resolve();
+        wires.forEach((to, from) -> PinTypes.requireAssignable(
+                from.variable(), to.variable(), requireNonNull(connections.dataLines.get(to))));
+        valued.forEach((pin, input) -> takeValue(input.variable(), pin.variable()));
     }
 
-    private static Pin end(Block owner, XmlNode connection, String attribute) {
-        String path = StLexer.upper(connection.get(attribute));
-        Block block = owner;
-        for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.')) {
-            String name = path.substring(0, dot);
-            if (block.variables.containsKey(name) && !block.children.containsKey(name)) {
-                throw connection.unsupported(
-                        "the connection of " + connection.get(attribute) + ", a member of a structure");
-            }
-            block = find(new Pin(block, name), connection, "block", parent -> parent.children);
-            path = path.substring(dot + 1);
-        }
-        return new Pin(block, path);
-    }
-
-    private static <T> T find(Pin pin, XmlNode connection, String noun, Function<Block, Map<String, T>> members) {
-        T found = members.apply(pin.block()).get(pin.key());
-        if (found == null) {
-            throw connection.error("this connection names the %s %s, which does not exist or points the other way"
-                    .formatted(noun, pin.block().pathOf(pin.key())));
-        }
-        return found;
-    }
-
-    /** Call it once the variables have their types. It gives what stands for each input of the top block. */
-    Map<String, Variable> resolve(Block top) {
-        List<Block> blocks = top.subtree().toList();
+    /** Takes the order of a {@link Deployment}, and returns what stands for each input of the top block. */
+    Map<String, Variable> resolve(List<String> order) {
         Map<String, Variable> fromOutside = new LinkedHashMap<>();
         top.inputs.forEach((key, input) -> fromOutside.put(key, input.like(Cell.Kind.INPUT)));
         top.sources.putAll(fromOutside);
         blocks.forEach(block ->
                 block.outputs.forEach((key, output) -> block.sent.put(key, output.like(Cell.Kind.CONNECTION))));
-        data.forEach((to, from) -> to.block().sources.put(to.key(), carrier(from, fromOutside, 0)));
-
-        Map<Event, List<Event>> followed = new HashMap<>();
-        blocks.stream()
-                .flatMap(block ->
-                        Stream.concat(block.eventInputs.values().stream(), block.eventOutputs.values().stream()))
-                .forEach(event -> {
-                    List<Event> ends = new ArrayList<>();
-                    event.destinations.forEach(next -> follow(next, ends, 0));
-                    followed.put(event, ends);
-                });
-        followed.forEach((event, ends) -> {
-            event.destinations.clear();
-            event.destinations.addAll(ends);
+        wires.forEach((to, from) -> {
+            Map<String, Variable> carriers =
+                    from.block().kind == Block.Kind.SUBAPPLICATION ? fromOutside : from.block().sent;
+            to.block().sources.put(to.key(), carriers.getOrDefault(from.key(), from.variable()));
         });
+        resolveEvents(order);
         pairAdapters();
         return fromOutside;
     }
 
-    /** Returns the variable that holds what is on the connections from a pin. */
-    private Variable carrier(Pin pin, Map<String, Variable> fromOutside, int depth) {
-        Block block = pin.block();
-        if (block.kind != Block.Kind.SUBAPPLICATION) {
-            return block.sent.getOrDefault(pin.key(), pin.variable());
-        }
-        Limit.NESTING.check(depth, pin.variable().location());
-        Pin source = data.get(pin);
-        return source != null
-                ? carrier(source, fromOutside, depth + 1)
-                : block.parent == null ? fromOutside.getOrDefault(pin.key(), pin.variable()) : pin.variable();
+    private static boolean isWiring(Block block) {
+        return block.kind == Block.Kind.SUBAPPLICATION && block.parent != null;
     }
 
-    private static void follow(Event event, List<Event> ends, int depth) {
-        if (depth > Limit.NESTING.maximum() || ends.size() > Limit.FILES.maximum()) {
-            throw new ModelException(
-                    event.location, "the connections of " + event.path() + " form a loop, or are too many");
+    /** There is none if the connections begin at the pin of a subapplication within. */
+    private Optional<Pin> sourceOf(Pin destination) {
+        Pin source = connections.data.get(destination);
+        for (int length = 0; source != null && isWiring(source.block()); length++) {
+            Limit.NESTING.check(length, destination.variable().location());
+            source = connections.data.get(source);
         }
-        if (event.block.kind == Block.Kind.SUBAPPLICATION && event.block.parent != null) {
-            event.destinations.forEach(next -> follow(next, ends, depth + 1));
-        } else {
-            ends.add(event);
+        return Optional.ofNullable(source);
+    }
+
+    /** 4diac writes the value of this input of the subapplications around a block into the block's own, even if it has none. */
+    private Optional<Pin> outermostInput(Pin destination) {
+        Pin input = null;
+        for (Pin next = connections.data.get(destination);
+                next != null
+                        && destination.isInput()
+                        && next.isInput()
+                        && next.block().kind == Block.Kind.SUBAPPLICATION;
+                next = connections.data.get(next)) {
+            input = next;
         }
+        return Optional.ofNullable(input)
+                .filter(pin -> !pin.variable().type().isGeneric()
+                        || pin.variable().cells().stream().anyMatch(cell -> !cell.initial.equals(StValue.ZERO)));
+    }
+
+    private static void takeValue(Variable pin, Variable input) {
+        CellStore store = new CellStore(cell -> cell.initial);
+        store.copy(pin, input);
+        store.writes.forEach((cell, value) -> cell.initial = store.look(value));
+    }
+
+    private void resolveEvents(List<String> order) {
+        Map<Event, Integer> ranks = deployedInputs(order);
+        Map<Event, List<Event>> followed = new HashMap<>();
+        for (Block block : blocks) {
+            Stream.concat(block.eventInputs.values().stream(), block.eventOutputs.values().stream())
+                    .forEach(event -> followed.put(event, endsOf(event)));
+        }
+        followed.forEach((event, ends) -> {
+            ends.sort(Comparator.comparingInt(end -> ranks.getOrDefault(end, Integer.MAX_VALUE)));
+            event.destinations.clear();
+            event.destinations.addAll(ends);
+        });
+    }
+
+    /**
+     * Numbers the inputs in the order in which 4diac makes their connections, which is the one in which FORTE queues them. Those
+     * within a composite have no number, since its type is compiled with the connections in the file's order.
+     */
+    private Map<Event, Integer> deployedInputs(List<String> order) {
+        Map<String, Block> byPath = new HashMap<>();
+        blocks.forEach(block -> byPath.put(StLexer.upper(block.path), block));
+        Map<Event, Integer> ranks = new HashMap<>();
+        Traverser.<Block>forTree(block -> block.kind == Block.Kind.SUBAPPLICATION ? block.children.values() : List.of())
+                .depthFirstPreOrder(
+                        order.isEmpty()
+                                ? List.of(top)
+                                : order.stream()
+                                        .map(path -> requireNonNull(byPath.get(path)))
+                                        .toList())
+                .forEach(block -> block.eventInputs.values().forEach(input -> ranks.put(input, ranks.size())));
+        return ranks;
+    }
+
+    /** FORTE refuses a second connection between two events. */
+    private List<Event> endsOf(Event source) {
+        Traverser<Event> onwards =
+                Traverser.forGraph(event -> isWiring(event.block) ? event.destinations : List.<Event>of());
+        Multiset<Event> arrivals = HashMultiset.create(source.destinations);
+        List<Event> ends = new ArrayList<>();
+        for (Event event : onwards.depthFirstPreOrder(source.destinations)) {
+            if (isWiring(event.block)) {
+                steps.spend(1 + event.destinations.size(), source.location);
+                arrivals.addAll(event.destinations);
+            } else {
+                ends.add(event);
+            }
+        }
+        for (Event event : onwards.breadthFirst(arrivals.elementSet().stream()
+                .filter(reached -> arrivals.count(reached) > 1)
+                .toList())) {
+            if (!isWiring(event.block) && !isWiring(source.block)) {
+                throw new ModelException(
+                        requireNonNull(connections.eventLines.get(event)).location(),
+                        "%s is connected to %s more than once, which FORTE refuses"
+                                .formatted(source.path(), event.path()));
+            }
+        }
+        return ends;
     }
 
     /** Composites and subapplications pass a connection on, so only the two ends of a chain are peers. */
     private void pairAdapters() {
-        Set<Block> inner = new HashSet<>(adapters.values());
+        Map<Block, Block> adapters = connections.adapters;
         for (Block first : adapters.keySet()) {
-            if (!inner.contains(first)) {
+            if (!adapters.containsValue(first)) {
                 Block last = first;
-                for (int length = 0; adapters.containsKey(last); length++) {
-                    Limit.NESTING.check(length, first.definition.location());
+                while (adapters.containsKey(last)) {
                     last = adapters.get(last);
                 }
                 first.peer = last;

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.iec.network.Block;
 import org.reachline.model.language.iec.network.Ecc;
 import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.st.Cell;
@@ -18,6 +19,7 @@ import org.reachline.model.language.iec.st.StValue;
  * @param reads the values that it needs, of the state and from outside
  * @param writes the new values. One that is {@link StValue.Earlier} is a copy.
  * @param expired the cells of the timers that must have run out
+ * @param stoppedEarly the timers that it starts, and then stops or restarts
  * @param story tells all but its cause
  * @param fault what ends it early. It then writes and sends nothing.
  */
@@ -28,6 +30,7 @@ public record Case(
         List<Cell> expired,
         Set<Ecc.EccTransition> taken,
         List<Event> sent,
+        Set<Block> stoppedEarly,
         String story,
         RuntimeFault.@Nullable Kind fault) {
     /** Returns the cells of the state that it reads, writes or copies. */
@@ -39,11 +42,11 @@ public record Case(
     }
 
     Case with(Map<Cell, StValue> otherReads, Map<Cell, StValue> otherWrites) {
-        return new Case(cause, otherReads, otherWrites, expired, taken, sent, story, fault);
+        return new Case(cause, otherReads, otherWrites, expired, taken, sent, stoppedEarly, story, fault);
     }
 
     Case failing(RuntimeFault failure) {
         String end = (story.isEmpty() ? "" : story + ": ") + failure.getMessage();
-        return new Case(cause, reads, Map.of(), expired, taken, List.of(), end, failure.kind);
+        return new Case(cause, reads, Map.of(), expired, taken, List.of(), stoppedEarly, end, failure.kind);
     }
 }

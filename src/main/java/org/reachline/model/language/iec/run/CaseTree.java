@@ -125,8 +125,16 @@ final class CaseTree {
         reads.keySet().removeIf(cell -> cell.kind == Cell.Kind.ORDER);
         List<Cell> expired =
                 expiring.stream().map(timer -> requireNonNull(timer.timer)).toList();
-        Case outcome =
-                new Case(cause, reads, writes, expired, reaction.taken, reaction.sent, reaction.story.toString(), null);
+        Case outcome = new Case(
+                cause,
+                reads,
+                writes,
+                expired,
+                reaction.taken,
+                reaction.sent,
+                reaction.stoppedEarly,
+                reaction.story.toString(),
+                null);
         return fault == null ? outcome : outcome.failing(fault);
     }
 

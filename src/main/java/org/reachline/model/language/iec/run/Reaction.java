@@ -4,18 +4,24 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.reachline.model.language.iec.network.Block;
 import org.reachline.model.language.iec.network.ControllerInterface;
 import org.reachline.model.language.iec.network.Ecc;
 import org.reachline.model.language.iec.network.Event;
+import org.reachline.model.language.iec.network.IoService;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.CellStore;
 import org.reachline.model.language.iec.st.RuntimeFault;
@@ -35,12 +41,16 @@ public final class Reaction {
     /** The events that blocks have sent, and those that have left the controller, in order. */
     final List<Event> sent = new ArrayList<>();
 
+    /** The timers that it has stopped or restarted after it had started them. FORTE misses that. */
+    final Set<Block> stoppedEarly = new LinkedHashSet<>();
+
     final Story story = new Story();
 
     private final CellStore store;
     private final ControllerInterface boundary;
     private final Consumer<Event> deliveries;
     private final Queue<Event> queue = new ArrayDeque<>();
+    private final Set<Block> started = new HashSet<>();
     private final Multiset<Cell> chosen = HashMultiset.create();
 
     /** The listener is told of each event that is taken from the queue. */
@@ -89,6 +99,9 @@ public final class Reaction {
 
     private void deliver(Event event) {
         Block block = event.block;
+        if (!block.isMapped) {
+            return;
+        }
         sample(event);
         switch (block.kind) {
             case BASIC, SIMPLE -> react(block, event);
@@ -191,6 +204,7 @@ public final class Reaction {
 
     /** The data goes over at once, and the event is then queued. */
     private void passToPeer(Event event) {
+        write(event.block, event.with);
         note(event);
         Block peer = event.block.peer;
         Event arriving = peer == null ? null : peer.eventOutputs.get(event.key());
@@ -211,17 +225,61 @@ public final class Reaction {
         }
     }
 
-    /** An I/O block answers INIT and REQ at once. */
+    /** An I/O block answers INIT and REQ at once. It passes nothing on while it does not serve, and then answers with QO FALSE. */
     private void serve(Block block, Event event) {
-        if (event.isInput) {
+        IoService service = requireNonNull(block.service);
+        boolean isInit = event.isInput && event.key().equals("INIT");
+        boolean serves = (isInit || isSet(service.initialized, event))
+                && ((!event.isInput && service.initialized.isPresent()) || isSet(service.qualifier, event));
+        if (isInit) {
+            store.writes.put(service.initialized.orElseThrow(), StValue.of(serves));
+            if (serves && service.writesOnInit) {
+                writeOnInit(event);
+            }
+        } else if (!serves) {
+            story.add(() -> event.path() + " ignored without an INIT, or with QI FALSE");
+        } else if (event.isInput) {
+            write(block, event.with);
+        }
+        if (event.isInput && (serves || isInit)) {
             note(event);
         }
         Event output = event.isInput
                 ? block.eventOutputs.get(Map.of("INIT", "INITO", "REQ", "CNF").getOrDefault(event.key(), ""))
-                : event;
+                : serves ? event : null;
         if (output != null) {
-            receiveData(output);
+            if (serves) {
+                receiveData(output);
+            }
+            Stream.ofNullable(block.outputs.get("QO"))
+                    .flatMap(answer -> answer.cells().stream())
+                    .forEach(cell -> store.put(cell, StValue.of(serves), event.location));
             send(output);
+        }
+    }
+
+    private boolean isSet(Optional<Cell> flag, Event event) {
+        return flag.isEmpty()
+                || store.number(store.get(flag.get()), "the service of an I/O block", event.location) != 0;
+    }
+
+    private void writeOnInit(Event event) {
+        Block block = event.block;
+        boolean changesNothing = block.written.keySet().stream()
+                .flatMap(key -> requireNonNull(block.inputs.get(key)).cells().stream())
+                .allMatch(cell -> cell.initial.equals(StValue.ZERO));
+        if (!boundary.atStart.contains(event) || changesNothing || isSet(Optional.of(boundary.writesAtStart), event)) {
+            write(block, block.written.keySet());
+        }
+    }
+
+    /** Hands the values of some inputs to the environment. */
+    private void write(Block block, Collection<String> keys) {
+        for (String key : keys) {
+            Variable outside = block.written.get(key);
+            if (outside != null) {
+                store.copy(requireNonNull(block.inputs.get(key)), outside);
+            }
         }
     }
 
@@ -229,19 +287,12 @@ public final class Reaction {
         Block block = event.block;
         for (String key : event.with) {
             Variable source = block.received.get(key);
-            if (source == null) {
-                continue;
-            }
-            List<Cell> cells = requireNonNull(block.outputs.get(key)).cells();
-            Variable qualifier = block.inputs.get("QI");
-            for (int index = 0; index < cells.size(); index++) {
-                Cell input = source.cells().get(index);
-                StValue value = block.kind != Block.Kind.IO || !key.equals("QO")
-                        ? store.get(input.repetition(chosen.add(input, 1)))
-                        : qualifier == null || qualifier.cells().isEmpty()
-                                ? StValue.ONE
-                                : store.get(qualifier.cells().getFirst());
-                store.put(cells.get(index), value, event.location);
+            if (source != null && (block.kind != Block.Kind.IO || !key.equals("QO"))) {
+                Streams.forEachPair(
+                        source.cells().stream(),
+                        requireNonNull(block.outputs.get(key)).cells().stream(),
+                        (input, cell) ->
+                                store.put(cell, store.get(input.repetition(chosen.add(input, 1))), event.location));
             }
         }
     }
@@ -251,6 +302,9 @@ public final class Reaction {
         Cell running = requireNonNull(timer.timer);
         boolean runs = !store.look(store.get(running)).equals(StValue.ZERO);
         Variable duration = timer.inputs.get("DT");
+        if (started.contains(timer) && (event.key().equals("STOP") || timer.type.equals("E_RDELAY"))) {
+            stoppedEarly.add(timer);
+        }
         if (event.key().equals("STOP") && runs) {
             store.writes.put(running, StValue.ZERO);
             story.add(() -> (timer.path + " stops").strip());
@@ -261,6 +315,7 @@ public final class Reaction {
             long millis =
                     Math.max(1, store.number(store.get(duration.cells().getFirst()), "a timer", running.location));
             store.writes.put(running, new StValue.Known(millis));
+            started.add(timer);
             story.add(() -> (timer.path + " starts for " + millis + "ms").strip());
         }
     }

@@ -6,4 +6,4 @@ Case `public8-simulate-seed-after-script-stands`. Found by a tester that is a mo
 - **Cause:** A seed started a walk only without a script.
 - **Fix:** It always does.
 - **Test:** `SimulateCommandTest.aSeedWalksOnFromTheEndOfAScript`.
-- **Cost:** A script with `walk` lines that gave `--seed` only to seed them now walks on. `--steps 0` keeps it from that.
+- **Cost:** A script with `walk` lines that gave `--seed` only to seed them now walks on.

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.reachline.check.Answer;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.canonical.TaskBytes;
-import org.reachline.model.task.JudgingRules;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -31,8 +30,8 @@ import org.reachline.platform.store.Store;
  * on in the background.
  */
 final class StoredResults implements AutoCloseable {
-    private static final byte[] OUTCOME = JudgingRules.CURRENT.keyOf("outcome 4");
-    private static final byte[] GRAPH = JudgingRules.CURRENT.keyOf("graph 5");
+    private static final byte[] OUTCOME = "outcome 4 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] GRAPH = "graph 5 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] UNKEPT = "unkept 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] COMPOSED = "composed 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] LEMMAS = "lemmas 2 ".getBytes(StandardCharsets.US_ASCII);

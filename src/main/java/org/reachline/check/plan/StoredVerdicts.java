@@ -7,6 +7,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,7 +19,6 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.reachline.model.Claim;
-import org.reachline.model.task.JudgingRules;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
@@ -29,7 +29,7 @@ import org.reachline.platform.store.Cbor;
  * is one read. Two processes that add at the same moment may lose a verdict, which costs time only. Thread-safe, and may block.
  */
 final class StoredVerdicts {
-    private static final byte[] KIND = JudgingRules.CURRENT.keyOf("verdicts 2");
+    private static final byte[] KIND = "verdicts 2 ".getBytes(StandardCharsets.US_ASCII);
 
     /** Beyond this many, or the moves of one result, the oldest are forgotten. So many fit into one value of a cluster's store. */
     private static final int MOST_ENTRIES = 100_000;

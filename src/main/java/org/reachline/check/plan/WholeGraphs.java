@@ -22,7 +22,6 @@ import org.reachline.model.canonical.CanonicalNumbering;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.ordering.Orders;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.JudgingRules;
 import org.reachline.model.task.Task;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Fingerprints;
@@ -79,7 +78,7 @@ public final class WholeGraphs implements GraphShelf {
 
     /** Zones are spelled in terms of their scan cycle's period. */
     private static byte[] zonesOf(Nets nets) {
-        return JudgingRules.CURRENT.keyOf("zones " + ScanCycle.of(nets).period());
+        return ("zones " + ScanCycle.of(nets).period() + " ").getBytes(US_ASCII);
     }
 
     private Optional<GraphManifest> of(byte[] kind, TaskDynamics dynamics) {

@@ -1,6 +1,6 @@
 package org.reachline.model.task;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import org.reachline.platform.store.Release;
 
 /**
  * The numbers of the rules by which a result was judged. A cluster keeps them with each result, and shows a pass that
@@ -14,10 +14,5 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
  * @param comparison bears on what a result says of an old model
  */
 public record JudgingRules(int engines, int pnmlReader, int comparison) {
-    public static final JudgingRules CURRENT = new JudgingRules(7, 4, 7);
-
-    /** Returns the start of the keys of one kind of stored answers. Under new rules, the earlier answers are no longer found. */
-    public byte[] keyOf(String kind) {
-        return (kind + " by " + engines + " ").getBytes(US_ASCII);
-    }
+    public static final JudgingRules CURRENT = new JudgingRules(Release.ENGINE_RULES, 4, 8);
 }

@@ -5,12 +5,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 
-/** The bytes of one stored file: format version, key length, key, value, and a checksum of all that. */
+/** The bytes of one stored file: format version, {@link Release#ENGINE_RULES}, key length, key, value, and a checksum of all that. */
 final class EntryFormat {
-    /** Raising this discards every kind of stored value. Version 1 may hold results with events that never occur. */
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
     private EntryFormat() {}
 
@@ -25,11 +24,11 @@ final class EntryFormat {
 
     record Entry(byte[] key, byte[] value) {}
 
-    /** Returns nothing unless the entry is whole and of this version. */
+    /** Returns nothing unless the entry is whole, of this version and made by today's rules. */
     static Optional<Entry> read(byte[] entry) {
         ByteBuffer bytes = ByteBuffer.wrap(entry);
         int valueEnd = entry.length - Integer.BYTES;
-        if (valueEnd < HEADER_BYTES || bytes.getInt() != VERSION) {
+        if (valueEnd < HEADER_BYTES || bytes.getInt() != VERSION || bytes.getInt() != Release.ENGINE_RULES) {
             return Optional.empty();
         }
         int keyBytes = bytes.getInt();
@@ -50,6 +49,7 @@ final class EntryFormat {
     private static byte[] header(byte[] key) {
         return ByteBuffer.allocate(HEADER_BYTES)
                 .putInt(VERSION)
+                .putInt(Release.ENGINE_RULES)
                 .putInt(key.length)
                 .array();
     }

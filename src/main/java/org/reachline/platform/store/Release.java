@@ -14,6 +14,12 @@ import java.util.zip.ZipFile;
 
 /** The version of this program, such as {@code 0.3.0+3fa41c07}. The part after the plus tells builds apart. */
 public final class Release {
+    /**
+     * The number of the rules by which models are read and judged. Raise it when a wrong pass or a wrong count is mended. Every
+     * stored value and checkpoint carries it, so none of those from before is used again.
+     */
+    public static final int ENGINE_RULES = 8;
+
     private static final Supplier<String> VERSION = Suppliers.memoize(Release::read);
 
     private Release() {}

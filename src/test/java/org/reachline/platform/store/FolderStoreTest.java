@@ -3,6 +3,7 @@ package org.reachline.platform.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,25 @@ final class FolderStoreTest {
         }
         store().put(KEY, VALUE);
         assertThat(store().get(KEY)).contains(VALUE);
+    }
+
+    @Test
+    void aValueThatWasMadeByOtherRulesIsAMissWhateverItsKind() throws IOException {
+        byte[] key = {1, 2, 3};
+        FolderStore store = new FolderStore(folder, FolderStore.DEFAULT_LIMIT_BYTES);
+        assertThat(store.put(key, new byte[] {4})).isTrue();
+        Path file = folder.resolve(EntryNames.of(key) + FolderStore.ENTRY_SUFFIX);
+        ByteBuffer entry = ByteBuffer.wrap(Files.readAllBytes(file));
+        int end = entry.capacity() - Integer.BYTES;
+
+        for (int rules : new int[] {Release.ENGINE_RULES - 1, Release.ENGINE_RULES, Release.ENGINE_RULES + 1}) {
+            entry.putInt(Integer.BYTES, rules);
+            Files.write(
+                    file,
+                    entry.putInt(end, Checksum.of(Arrays.copyOf(entry.array(), end)))
+                            .array());
+            assertThat(store.get(key).isPresent()).isEqualTo(rules == Release.ENGINE_RULES);
+        }
     }
 
     @Test

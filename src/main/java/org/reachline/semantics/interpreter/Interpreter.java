@@ -82,6 +82,13 @@ public final class Interpreter {
         return edges;
     }
 
+    /** Returns the first of those {@link #edges} that are steps which some transitions start, up to a positive limit. */
+    public List<Edge> firstSteps(State state, IntPredicate mayStart, int limit) {
+        List<Edge> steps = new ArrayList<>();
+        anyStep(state, mayStart, WaitChoice.ALL, lastMoment(state), edge -> steps.add(edge) && steps.size() >= limit);
+        return steps;
+    }
+
     /** Visits the {@link #edges} of a state without holding them all. */
     public void forEachEdge(State state, Consumer<Edge> visitor) {
         anyEdge(state, edge -> {

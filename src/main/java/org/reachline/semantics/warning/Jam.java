@@ -1,6 +1,5 @@
 package org.reachline.semantics.warning;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -63,9 +62,10 @@ final class Jam {
     private void run() {
         SplittableRandom random = new SplittableRandom(0);
         for (int step = 0; step < STEPS; step++) {
-            List<Edge> edges = new ArrayList<>(interpreter.firstEdges(state, state.mostAtOnce(MOST_EDGES_OF_A_STATE)));
-            edges.removeIf(edge -> fired(edge).stream()
-                    .noneMatch(index -> configuration.transitions().get(index).fallsDue()));
+            List<Edge> edges = interpreter.firstSteps(
+                    state,
+                    index -> configuration.transitions().get(index).fallsDue(),
+                    state.mostAtOnce(MOST_EDGES_OF_A_STATE));
             if (edges.isEmpty()) {
                 firing.clear();
                 return;

@@ -48,6 +48,25 @@ final class JamTest {
     }
 
     @Test
+    void aButtonThatCanBePressedInEachMillisecondDoesNotMakeHealthyPartsLookJammed() {
+        Model model = Models.parse("""
+                module Press { output condition free = idle  place idle, stuck = 1  transition jam : idle[900, 900] -> stuck }
+                module Belt { input condition free  place moving = 1, there
+                  transition arrive : moving[500, 500] -> there  transition give : there -> moving when free }
+                module Lamp { place off = 1  anytime transition test : off[0, 5000] -> off }
+                configuration Line { instance press : Press  instance belt : Belt  instance lamp : Lamp  connect press.free -> belt.free }
+                """);
+        Interpreter interpreter = new Interpreter(model);
+
+        assertThat(new Jams(interpreter)
+                        .causes(
+                                interpreter.initial(),
+                                instance -> instance.path().equals("belt")))
+                .extracting(Standstill::instance)
+                .containsExactly("press");
+    }
+
+    @Test
     void aJamHasItsCauseBesideHundredsOfPartsThatKeepMoving() {
         Model busy = withLamps(300);
 

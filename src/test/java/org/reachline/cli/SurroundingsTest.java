@@ -94,6 +94,16 @@ class SurroundingsTest {
     }
 
     @Test
+    void soIsItWhereTheSystemSpeaksAnotherLanguage() throws Exception {
+        withOwnMounts("""
+                        touch report.xml mounted.xml && mount --bind report.xml mounted.xml || exit 9
+                        LANGUAGE=de %s check lamp.tnces --data data --junit mounted.xml
+                        """.formatted(quoted("../reachline"))).expect(0);
+
+        assertThat(folder.resolve("report.xml")).content().contains("errors=\"0\"");
+    }
+
+    @Test
     void withoutLocksAWholeExportIsWrittenAndAPartIsRefused() throws Exception {
         Files.writeString(folder.resolve("nolocks.c"), """
                 #define _GNU_SOURCE

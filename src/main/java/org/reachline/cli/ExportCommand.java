@@ -12,12 +12,15 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
+import org.reachline.check.Status;
 import org.reachline.check.export.ExportWatch;
+import org.reachline.check.export.Marks;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.Printable;
 import org.reachline.check.report.TextReport;
@@ -26,6 +29,7 @@ import org.reachline.cli.checking.GraphLoader;
 import org.reachline.cli.checking.GraphVenue;
 import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.JobWatcher;
+import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.BlockFlags;
@@ -36,7 +40,6 @@ import org.reachline.cli.option.ResourceLimits;
 import org.reachline.cli.output.ExportOutputs;
 import org.reachline.cli.output.ProgressLine;
 import org.reachline.cluster.web.ClusterClient;
-import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
@@ -122,6 +125,9 @@ final class ExportCommand implements Callable<Integer> {
         checkArgument(
                 constants.values().isEmpty() || job == null, "a job's constants are fixed, so --set needs a MODEL");
         checkArgument((model == null) != (job == null), "give either a MODEL or --job ID");
+        if (job != null) {
+            blocks.requireNoneForJob();
+        }
         try (ExportOutputs outputs = Interruption.call(deadline(options, 0), this::openOutputs);
                 GraphVenue graphs = new GraphVenue(venue, options.reuse())) {
             checkArgument(
@@ -179,16 +185,34 @@ final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    /** The result of a job with {@code --only} cannot mark the whole graph, so all of its model is checked. */
+    /** Only a count of the whole model can vouch for the graph and mark it, so a job that has none is checked again. */
     private Checked awaitJob(GraphVenue graphs, CheckOptions options) throws IOException {
         try (ClusterClient client = venue.connection().open();
                 JobWatcher watcher = new JobWatcher(client)) {
-            Result result = ProgressLine.await(err(), watcher.await(CompletableFuture.completedFuture(job)));
+            Result result = await(watcher.await(CompletableFuture.completedFuture(job)), options.timeLimitMillis());
             Sources sources = client.sources(requireNonNull(job));
-            return sources.asked().only().isEmpty() || !(result instanceof Result.Complete)
+            boolean isWhole =
+                    result instanceof Result.Complete && sources.asked().only().isEmpty();
+            return isWhole || result.status() == Status.INVALID
                     ? new Checked(result, () -> sources)
-                    : check(result.model(), _ -> sources.unconfined(), graphs, options);
+                    : check(
+                            result.model(),
+                            _ -> sources.withAgainst(null)
+                                    .asking(sources.asked().ofWholeModel()),
+                            graphs,
+                            options);
         }
+    }
+
+    private Result await(Ticket ticket, long limitMillis) {
+        if (limitMillis > 0) {
+            CompletableFuture.delayedExecutor(limitMillis, TimeUnit.MILLISECONDS)
+                    .execute(() -> ticket.result()
+                            .completeExceptionally(new NoVerdictException(
+                                    NoVerdictException.Reason.CANCELLED,
+                                    "the time limit has passed before the job has ended; it goes on")));
+        }
+        return ProgressLine.await(err(), ticket);
     }
 
     /** The writing has what a check on this machine has left of the time limit, and all of it after one on a cluster. */
@@ -209,10 +233,13 @@ final class ExportCommand implements Callable<Integer> {
                     "%s: the graph is that of the net without the data of %s, which is not read and may change its behaviour: %s"
                             .formatted(data.location(), data.tool(), String.join(", ", data.words()))));
         }
-        Model checked = parsed.model();
         try {
             return new GraphLoader(graphs, options, ticket -> ProgressLine.await(err(), ticket))
-                    .withGraph(sources, checked, result, manifest -> write(checked, manifest, result, graphs, outputs));
+                    .withGraph(
+                            sources,
+                            parsed.model(),
+                            result,
+                            manifest -> write(parsed, manifest, result, graphs, outputs));
         } catch (CancellationException _) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.CANCELLED,
@@ -221,14 +248,18 @@ final class ExportCommand implements Callable<Integer> {
     }
 
     private String write(
-            Model checked, GraphManifest manifest, Result.Complete result, GraphVenue graphs, ExportOutputs outputs) {
+            ParsedModel checked,
+            GraphManifest manifest,
+            Result.Complete result,
+            GraphVenue graphs,
+            ExportOutputs outputs) {
         ResourceLimits limits = venue.limits();
         NumberedGraph.Means means =
                 new NumberedGraph.Means(venue.folder(), limits.threads(), MemoryPool.ofProcess(limits.memoryBytes()));
         ExportWatch watch = new ExportWatch(note -> err().println(Printable.line(output + ": " + note)));
-        try (NumberedGraph graph = NumberedGraph.load(checked, manifest, graphs.graphs(), means);
+        try (NumberedGraph graph = NumberedGraph.load(checked.model(), manifest, graphs.graphs(), means);
                 ProgressLine _ = new ProgressLine(err(), watch::progress, () -> "writing")) {
-            return outputs.write(graph, result, means, graphs.cluster(), watch);
+            return outputs.write(graph, result, Marks.of(result, checked), means, graphs.cluster(), watch);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

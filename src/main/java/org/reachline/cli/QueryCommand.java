@@ -95,6 +95,7 @@ final class QueryCommand implements Callable<Integer> {
     }
 
     private Sources sourcesOf(String id) throws IOException {
+        blocks.requireNoneForJob();
         try (ClusterClient client = venue.connection().open()) {
             return client.sources(id);
         }

@@ -111,6 +111,7 @@ final class ReplayCommand implements Callable<Integer> {
         }
         checkArgument(
                 constants.values().isEmpty() && formulas.file() == null, "a job keeps its own --set and --formulas");
+        blocks.requireNoneForJob();
         try (ClusterClient client = connection.open()) {
             Sources sources = client.sources(job);
             return replay(

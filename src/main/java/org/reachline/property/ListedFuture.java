@@ -1,6 +1,8 @@
 package org.reachline.property;
 
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.State;
@@ -14,6 +16,7 @@ public final class ListedFuture {
     private final State start;
     private final InterpretedSets sets;
     private final AtomicInteger lastSet = new AtomicInteger();
+    private final Map<ClaimScope, FormulaSets> byScope = new IdentityHashMap<>();
 
     /** Throws {@link org.reachline.platform.failure.NoVerdictException} if the states are too many for the budget. */
     public ListedFuture(Interpreter interpreter, State start, SearchBudget budget) {
@@ -23,8 +26,18 @@ public final class ListedFuture {
     }
 
     public boolean satisfies(StateFormula formula, ClaimScope scope) {
-        FormulaSets formulas =
-                new FormulaSets(interpreter.model(), scope, new SetAlgebra(sets, lastSet::incrementAndGet));
-        return sets.members(formulas.satisfying(formula), List.of(start)).get(0);
+        return satisfies(start, formula, scope);
+    }
+
+    public boolean lists(State state) {
+        return sets.lists(state);
+    }
+
+    /** Takes a state that it {@link #lists}. A formula is worked out once for all of them. */
+    public boolean satisfies(State state, StateFormula formula, ClaimScope scope) {
+        FormulaSets formulas = byScope.computeIfAbsent(
+                scope,
+                _ -> new FormulaSets(interpreter.model(), scope, new SetAlgebra(sets, lastSet::incrementAndGet)));
+        return sets.members(formulas.satisfying(formula), List.of(state)).get(0);
     }
 }

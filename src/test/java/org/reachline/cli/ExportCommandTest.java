@@ -18,6 +18,7 @@ import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
@@ -131,6 +132,52 @@ class ExportCommandTest {
                 .contains(
                         "  2 [label=\"C\\ngate.jammed\", xlabel=\"property no_standstill\", color=orange];",
                         "  1 [label=\"C\\n2*gate.crushed\", xlabel=\"invariant gate.whole\", color=red];");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "} configuration C { instance gate : Gate } rare gate.retry  property opens : gate.closed leads to gate.closed",
+                "rare retry  property opens : closed leads to closed } configuration C { instance gate : Gate }"
+            })
+    void aStateWithoutAFairPathIsMarked(String rest) throws IOException {
+        assertThat(markings("""
+                module Gate { place closed = 1, stuck  transition tick : closed[1, 6] -> closed
+                  transition jam : closed[5, 6] -> stuck  transition retry : stuck[2, inf] -> stuck
+                """ + rest)).containsExactly("gate.closed\t", "gate.stuck\tproperty fair_path_exists");
+    }
+
+    @Test
+    void aStateIsMarkedIfAStepFromItLosesAnEvent() throws IOException {
+        assertThat(markings("""
+                module Feeder { output event put = give  place left = 2  transition give : left[1, 3] -> }
+                module Shelf { input required event put  place room = 1  transition take : room -> on put }
+                configuration C { instance f : Feeder  instance s : Shelf  connect f.put -> s.put }
+                allow deadlock in C
+                """))
+                .containsExactlyInAnyOrder("2*f.left s.room\t", "f.left\tproperty no_event_lost", "\tplanned end");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"export,-o,g.aut", "query,--json,0 == 1", "replay,--finding,deadlock"})
+    void aJobRefusesOtherOptionsForItsControllers(String command, String option, String word) {
+        for (String given : List.of(
+                "--range=N=0..3", "--trigger=PART", "--io=IX", "--anytime=INIT", "--application=A", "--library=.")) {
+            assertThat(CommandRun.of(command, "--job=j", given, option, word)
+                            .expect(2)
+                            .err())
+                    .contains("a job keeps its own --library");
+        }
+    }
+
+    /** Returns the marking and the findings of each state. */
+    private List<String> markings(String text) throws IOException {
+        Path table = outputs.resolve("states.tsv");
+        export(text, "graph.dot", "--markings=" + table).expect(0);
+        return Files.readAllLines(table).stream()
+                .skip(1)
+                .map(line -> line.split("\t", 3)[2])
+                .toList();
     }
 
     @Test

@@ -6,13 +6,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.reachline.decide.EndSearch;
 import org.reachline.decide.KeepLoss;
+import org.reachline.model.Claim;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
+import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.StateFormula;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.property.ListedFuture;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.SearchBudget;
 import org.reachline.semantics.interpreter.StandstillSearch;
@@ -32,6 +37,8 @@ final class StateFindings {
 
     /** What a question about each property may cost. Each that fails halves it, so that hard states do not stall the walk. */
     private final Map<Allowance, Long> work = new EnumMap<>(Allowance.class);
+
+    private @Nullable ListedFuture future;
 
     /** Takes the test of a state's id for a time lock. */
     StateFindings(Model model, Marks marks, LongPredicate timeLocks) {
@@ -79,8 +86,30 @@ final class StateFindings {
             }
             case NO_TIME_LOCK -> timeLocks.test(id);
             case KEEP_ALL_LOSES_NOTHING -> losses.stream().anyMatch(loss -> loss.occursIn(state));
-            default -> false;
+            case NO_EVENT_LOST -> losesEvent(state, allowed);
+            case FAIR_PATH_EXISTS -> marks.fairPaths().stream().anyMatch(claim -> lacksPath(claim, state, allowed));
+            default -> throw new IllegalArgumentException(property.word() + " does not fail in a state");
         };
+    }
+
+    private boolean losesEvent(State state, long allowed) {
+        List<Move> moves = new ArrayList<>();
+        interpreter.within(new SearchBudget(allowed)).forEachEdgeAtBounds(state, edge -> moves.add(edge.move()));
+        return marks.requiredEvents().stream()
+                .anyMatch(event -> moves.stream().anyMatch(move -> event.isLostBy(state.configuration(), move)));
+    }
+
+    /** The claim says that no state without a path can be reached. States with near ids mostly share their future, so that is kept. */
+    private boolean lacksPath(Claim claim, State state, long allowed) {
+        if (!claim.scope().judges(state.configuration())
+                || !(claim instanceof Claim.Holds holds
+                        && holds.formula() instanceof StateFormula.Not(StateFormula.ExistsUntil reaching))) {
+            return false;
+        }
+        if (future == null || !future.lists(state)) {
+            future = new ListedFuture(interpreter, state, new SearchBudget(allowed));
+        }
+        return future.satisfies(state, reaching.goal(), claim.scope());
     }
 
     private boolean mayMissAllEnds(State standstill, long allowed) {

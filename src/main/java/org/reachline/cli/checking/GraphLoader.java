@@ -73,7 +73,8 @@ public final class GraphLoader {
                 return work.apply(manifest);
             } catch (LostPartException _) {
                 awaitNextTry(explorations, trying.elapsed());
-                explore(sources.withQuery(NO_STATE), result);
+                // A query may name a variable of a controller, which the model has only for that.
+                explore(sources.asked().query() == null ? sources.withQuery(NO_STATE) : sources, result);
             }
         }
     }

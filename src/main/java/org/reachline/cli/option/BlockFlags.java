@@ -54,15 +54,26 @@ public final class BlockFlags {
         return libraries;
     }
 
+    /** A job's files were read with its own options, so none may be given beside it. */
+    public void requireNoneForJob() {
+        checkArgument(
+                libraries.isEmpty() && options().isEmpty(),
+                "a job keeps its own --library, --application, --range, --io, --trigger and --anytime; for others, give the MODEL");
+    }
+
     public Sources addTo(Sources model) {
-        return model.withBlockOptions(Stream.of(
+        return model.withBlockOptions(options());
+    }
+
+    private List<String> options() {
+        return Stream.of(
                         lines(BlockOptions.Kind.APPLICATION, Stream.ofNullable(application)),
                         lines(BlockOptions.Kind.RANGE, ranges.stream()),
                         lines(BlockOptions.Kind.IO, ioTypes.stream()),
                         lines(BlockOptions.Kind.TRIGGER, triggers.stream()),
                         lines(BlockOptions.Kind.ANYTIME, anytime.stream()))
                 .flatMap(lines -> lines)
-                .toList());
+                .toList();
     }
 
     /** Reads a model's files, and adds these options. */

@@ -97,6 +97,7 @@ public final class ExportOutputs implements AutoCloseable {
     public String write(
             NumberedGraph graph,
             Result.Complete result,
+            Marks marks,
             NumberedGraph.Means means,
             Optional<ClusterClient> cluster,
             ExportWatch watch)
@@ -104,7 +105,7 @@ public final class ExportOutputs implements AutoCloseable {
         OptionalLong edges = result.edges() == null
                 ? OptionalLong.empty()
                 : OptionalLong.of(result.edges().longValueExact());
-        TextExport texts = new TextExport(graph, Marks.of(result), means.walkers(), watch);
+        TextExport texts = new TextExport(graph, marks, means.walkers(), watch);
         String summary = text == null
                 ? writeFolder(stretchesOf(graph, watch), result.job(), edges, means, cluster, watch)
                 : counts(

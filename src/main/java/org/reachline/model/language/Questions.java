@@ -83,6 +83,11 @@ public record Questions(
         return new Questions(formulas, query, knownByName, accept, constants, ignoreToolData, names, blockOptions);
     }
 
+    /** Leaves out what confines a check, and what only a comparison asks. */
+    public Questions ofWholeModel() {
+        return new Questions(formulas, query, false, List.of(), constants, ignoreToolData, List.of(), blockOptions);
+    }
+
     Questions withFormulas(String file) {
         return new Questions(file, query, knownByName, accept, constants, ignoreToolData, only, blockOptions);
     }

@@ -32,7 +32,9 @@ class MarksTest {
             Result result = Json.read(
                     ("{\"undecided\":" + undecided + "," + decided.substring(1)).getBytes(UTF_8), Result.class);
 
-            assertThat(Marks.of((Result.Complete) result).failedProperties().entries())
+            assertThat(Marks.of((Result.Complete) result, ModelReader.parse(Models.sources(Models.PUSHER)))
+                            .failedProperties()
+                            .entries())
                     .containsExactly(Map.entry(1, Allowance.NO_STANDSTILL));
         }
     }

@@ -93,7 +93,9 @@ final class StateFindingsTest {
     private List<List<String>> marksOf(String text, Allowance failed, int states) {
         try (NumberedGraph graph = KeptGraphs.of(text, folder)) {
             StateFindings findings = new StateFindings(
-                    graph.model(), new Marks(ImmutableSetMultimap.of(0, failed), Set.of()), TimeLockedStates.in(graph));
+                    graph.model(),
+                    new Marks(ImmutableSetMultimap.of(0, failed), Set.of(), List.of(), List.of()),
+                    TimeLockedStates.in(graph));
             Set<List<String>> marks = new LinkedHashSet<>();
             visit(graph, states, (state, id) -> marks.add(findings.in(id, state)));
             return List.copyOf(marks);
@@ -104,8 +106,8 @@ final class StateFindingsTest {
     private static List<List<String>> alongAPath(String text, Allowance failed, int states) {
         Model model = Models.parse(text);
         Interpreter interpreter = new Interpreter(model);
-        StateFindings findings =
-                new StateFindings(model, new Marks(ImmutableSetMultimap.of(0, failed), Set.of()), _ -> false);
+        StateFindings findings = new StateFindings(
+                model, new Marks(ImmutableSetMultimap.of(0, failed), Set.of(), List.of(), List.of()), _ -> false);
         return Stream.iterate(
                         interpreter.initial(),
                         state -> interpreter.edges(state).getFirst().target())

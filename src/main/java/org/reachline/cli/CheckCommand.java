@@ -54,9 +54,7 @@ final class CheckCommand implements Callable<Integer> {
             if (revisions.sweeps()) {
                 reporting.asSweep(variants);
             }
-            if (venue.connection().isGiven()) {
-                reporting.linkTo(venue.connection().read());
-            }
+            reporting.linkTo(checks::page);
             return reporting.report(
                     spec.commandLine(),
                     variants,

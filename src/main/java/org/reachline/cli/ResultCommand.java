@@ -63,7 +63,7 @@ final class ResultCommand implements Callable<Integer> {
                 JobWatcher watcher = new JobWatcher(client)) {
             List<String> jobs =
                     selection.resolveChecks(ids, client, spec.commandLine().getErr());
-            reporting.linkTo(connection.read());
+            reporting.linkTo(client::page);
             Set<String> unanswered = ConcurrentHashMap.newKeySet();
             int exitCode = reporting.report(
                     spec.commandLine(),

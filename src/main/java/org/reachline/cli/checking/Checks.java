@@ -1,7 +1,9 @@
 package org.reachline.cli.checking;
 
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.reachline.model.language.Sources;
 
@@ -12,6 +14,11 @@ public interface Checks extends AutoCloseable {
 
     /** Reads a model's files as these checks need them. */
     Sources collect(Path model, List<Path> libraries);
+
+    /** Returns the web page that shows these checks, if there is one. */
+    default Optional<URI> page() {
+        return Optional.empty();
+    }
 
     @Override
     void close();

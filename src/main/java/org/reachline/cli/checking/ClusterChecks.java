@@ -3,9 +3,11 @@ package org.reachline.cli.checking;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,11 @@ final class ClusterChecks implements Checks {
         openJobs = new OpenJobs(connection.file(), () -> client.stopSubmitting(LAST_UPLOAD));
         submitter = new Submitter(client, options, old);
         watcher = new JobWatcher(client);
+    }
+
+    @Override
+    public Optional<URI> page() {
+        return client.page();
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -112,8 +113,7 @@ public final class Identity {
                         Objects.requireNonNullElse(machine, member.machine()));
             }
         }
-        if (host == null
-                && !InetAddress.getByName(cluster.catalog().getFirst().host()).isLoopbackAddress()) {
+        if (host == null && !isOnThisMachine(cluster.catalog().getFirst())) {
             Optional<Peer> last = lastAddress.of(chosenName);
             checkArgument(
                     last.isPresent(),
@@ -129,5 +129,14 @@ public final class Identity {
                 Objects.requireNonNullElse(host, "127.0.0.1"),
                 chosenPort,
                 Objects.requireNonNullElseGet(machine, Node::hostName));
+    }
+
+    /** The name of a machine that is gone may no longer be known. */
+    private static boolean isOnThisMachine(Peer member) {
+        try {
+            return InetAddress.getByName(member.host()).isLoopbackAddress();
+        } catch (UnknownHostException _) {
+            return false;
+        }
     }
 }

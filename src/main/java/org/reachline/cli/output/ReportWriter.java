@@ -6,7 +6,6 @@ import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
@@ -37,7 +36,7 @@ record ReportWriter(
         boolean newOnly,
         boolean oneOfSeveral,
         boolean sweep,
-        @Nullable URI page) {
+        Supplier<Optional<URI>> page) {
     /** @param verdict the exit code that it would have without {@code --new-only} */
     record Report(
             int verdict,
@@ -87,10 +86,11 @@ record ReportWriter(
     private Report tell(Result result, Supplier<ParsedModel> model) {
         // An id that names no job stands in for its model too.
         boolean hasJob = !result.job().isEmpty() && !result.job().equals(result.model());
-        String link = page != null && hasJob
-                ? page.resolve("/#/jobs/" + UrlEscapers.urlPathSegmentEscaper().escape(result.job()))
-                        .toString()
-                : null;
+        String link = page.get()
+                .filter(_ -> hasJob)
+                .map(root ->
+                        root + "#/jobs/" + UrlEscapers.urlPathSegmentEscaper().escape(result.job()))
+                .orElse(null);
         Optional<JUnitReport.Stored> suite = keepSuite(() -> JUnitReport.of(result, model, newOnly, link));
         boolean isRow = sweep && !json;
         Optional<Spool.Text> text = isRow

@@ -10,10 +10,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.report.JUnitReport;
@@ -25,10 +27,8 @@ import org.reachline.cli.checking.Variant;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.output.ReportWriter.Report;
-import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
-import org.reachline.cluster.web.ClusterClient;
 import org.reachline.platform.concurrent.Completions;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -57,15 +57,15 @@ public final class Reporting {
     private @Nullable List<Variant> sweep;
 
     /** The web page of the cluster that has the jobs. */
-    private @Nullable URI page;
+    private Supplier<Optional<URI>> page = Optional::empty;
 
     public void asSweep(List<Variant> variants) {
         sweep = variants;
     }
 
     /** Gives each job's report a link to its place in a cluster's web page. */
-    public void linkTo(ClusterFile cluster) throws IOException {
-        page = ClusterClient.page(cluster.catalog().getFirst());
+    public void linkTo(Supplier<Optional<URI>> clusterPage) {
+        page = clusterPage;
     }
 
     public boolean newOnly() {

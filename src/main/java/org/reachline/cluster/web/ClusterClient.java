@@ -85,6 +85,11 @@ public final class ClusterClient implements AutoCloseable {
         return Failover.address(member);
     }
 
+    /** Returns the address of the web page on a member that is up, once one has answered. */
+    public Optional<URI> page() {
+        return members.servingAddress();
+    }
+
     /** Returns the one owner as whom this client may submit, if it has only a token. */
     public Optional<String> tokenHolder() {
         return token.map(Token::owner);

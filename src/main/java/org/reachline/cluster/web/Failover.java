@@ -57,6 +57,8 @@ final class Failover implements AutoCloseable {
     /** The members whose last reply was late, as on a machine that swaps. The others are asked first. */
     private final Set<Peer> late = ConcurrentHashMap.newKeySet();
 
+    private volatile @Nullable URI lastServed;
+
     Failover(KnownMembers known, ClientPatience patience) {
         this.known = known;
         cluster = known.cluster();
@@ -121,6 +123,7 @@ final class Failover implements AutoCloseable {
                     }
                     failed.remove(member);
                     patience.served();
+                    lastServed = response.uri();
                     return response;
                 } catch (TimeoutException e) {
                     // A busy member looks like a paused one, so it gets longer next time.
@@ -147,6 +150,11 @@ final class Failover implements AutoCloseable {
         }
     }
 
+    /** Returns the {@link #address} of the member that has answered last, if any has. */
+    Optional<URI> servingAddress() {
+        return Optional.ofNullable(lastServed).map(request -> request.resolve("/"));
+    }
+
     @Override
     public void close() {
         http.shutdownNow();
@@ -162,7 +170,7 @@ final class Failover implements AutoCloseable {
         HttpRequest.Builder request = HttpRequest.newBuilder(address(member).resolve(path))
                 .header("Authorization", Gate.BEARER + cluster.credentials().secret())
                 // Without these, the gate would take this for an earlier release's command.
-                .header("User-Agent", "reachline")
+                .header("User-Agent", Gate.COMMAND_AGENT)
                 .header("Accept", "*/*");
         return cluster.catalogId().isEmpty() ? request : request.header(Gate.CATALOG_HEADER, cluster.catalogId());
     }

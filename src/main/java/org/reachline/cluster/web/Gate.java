@@ -12,10 +12,12 @@ import io.javalin.security.BasicAuthCredentials;
 import java.net.InetAddress;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.reachline.cluster.Token;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.protocol.JobService;
+import org.reachline.cluster.protocol.Protocols;
 import org.reachline.platform.transport.Credentials;
 
 /**
@@ -30,6 +32,10 @@ final class Gate implements Handler {
     /** Has the id of the catalog that a client means. A member of another says that it is unavailable, so that the client asks the next. */
     static final String CATALOG_HEADER = "X-Reachline-Catalog";
 
+    /** How the command names itself. One with a lower number would misread today's results. */
+    static final String COMMAND_AGENT = "reachline/" + Protocols.RESULTS;
+
+    private static final Pattern COMMAND = Pattern.compile("reachline(?:/([0-9]{1,9}))?");
     private static final String METHOD_OVERRIDE = "X-HTTP-Method-Override";
     private static final String PAGE_HEADER = "X-Reachline-Page";
     private static final Pattern PAGE_FILE = Pattern.compile("/(\\w+\\.(js|css))?");
@@ -61,12 +67,9 @@ final class Gate implements Handler {
         if (context.header(METHOD_OVERRIDE) != null) {
             throw new BadRequestResponse(METHOD_OVERRIDE + " is not supported; use the method itself");
         }
-        // Earlier commands misread today's results. They are the JDK's client as it comes, and from 0.4.0 on only their
-        // paths tell them from other programs.
-        if ((context.header(Header.ACCEPT) == null || context.path().startsWith(BulkMessages.ROOT))
-                && Objects.requireNonNullElse(context.userAgent(), "").startsWith("Java-http-client/")) {
+        if (isEarlierCommand(context)) {
             throw new NotAcceptableResponse(
-                    "this reachline command is too old for the cluster; upgrade it. Any other program is served if it sends an Accept header");
+                    "this reachline command is too old for the cluster; upgrade it. Any other program is served if it sends an Accept header, and a User-Agent of its own");
         }
         String catalogId = context.header(CATALOG_HEADER);
         if (catalogId != null && !jobs.isOfCatalog(catalogId)) {
@@ -86,6 +89,17 @@ final class Gate implements Handler {
         return context.header(PAGE_HEADER) != null && context.header(Header.AUTHORIZATION) != null
                 ? "Bearer realm=\"Reachline\""
                 : "Basic realm=\"Reachline: any user, your token or the cluster's secret as password\"";
+    }
+
+    /** Those before 0.6.0 are the JDK's client as it comes, and from 0.4.0 on only their paths tell them from other programs. */
+    private static boolean isEarlierCommand(Context context) {
+        String agent = Objects.requireNonNullElse(context.userAgent(), "");
+        Matcher command = COMMAND.matcher(agent);
+        if (command.matches()) {
+            return command.group(1) == null || Integer.parseInt(command.group(1)) < Protocols.RESULTS;
+        }
+        return (context.header(Header.ACCEPT) == null || context.path().startsWith(BulkMessages.ROOT))
+                && agent.startsWith("Java-http-client/");
     }
 
     private Caller admit(Context context) {

@@ -122,7 +122,7 @@ class ClusterClientTest {
                         .map(job -> BulkMessages.Job.of(job, job.sources()))
                         .toList());
         String head =
-                "POST %s HTTP/1.1\r\nHost: localhost\r\nUser-Agent: reachline\r\nAccept: */*\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
+                "POST %s HTTP/1.1\r\nHost: localhost\r\nUser-Agent: test\r\nAccept: */*\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
                         .formatted(BulkMessages.JOBS, CREDENTIALS.secret(), BulkMessages.TYPE, body.length);
 
         try (Socket command = new Socket(InetAddress.getLoopbackAddress(), serve(jobs))) {

@@ -3,6 +3,10 @@ package org.reachline.cluster.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -16,17 +20,22 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
 import org.reachline.cli.Main;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.local.LocalChecker;
+import org.reachline.cluster.protocol.Protocols;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
@@ -110,6 +119,56 @@ class MisreadJobsTest {
         assertThat(send(request("/api/v1/jobs/clean?wait=0").header("Accept", "*/*"))
                         .statusCode())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aReportLinksToAMemberThatAnswersThoughTheFirstHasLostItsName() throws Exception {
+        Path file = folder.resolve("cluster.json");
+        ObjectMapper json = new ObjectMapper();
+        JsonNode connection = json.readTree(file.toFile());
+        ArrayNode members = (ArrayNode) connection.get("catalog");
+        // The brackets make it no host name, so no name service is asked.
+        members.insert(
+                0, members.get(0).<ObjectNode>deepCopy().put("name", "gone").put("host", "[gone]"));
+        json.writeValue(file.toFile(), connection);
+
+        jobs.results.put("j", new Result.Unanswered("m.tnces", "j", Status.CANCELLED, "it was cancelled"));
+
+        assertThat(run("result", "j")).isEqualTo(3);
+        assertThat(output.toString()).contains("http://127.0.0.1:" + server.port() + "/#/jobs/j");
+    }
+
+    @Test
+    void anExportWaitsForItsJobOnlyUntilItsTimeLimit() {
+        jobs.results.put("slow", new Result.Pending("m", "slow", Status.RUNNING, Progress.NONE));
+
+        assertThat(run(
+                        "export",
+                        "--job=slow",
+                        "--time-limit=1s",
+                        "-o",
+                        folder.resolve("slow.aut").toString()))
+                .isEqualTo(3);
+        assertThat(output.toString()).contains("before the job has ended");
+    }
+
+    @Test
+    void aCommandIsRefusedIfResultsHaveChangedSinceItsRelease() throws Exception {
+        Map<String, Integer> statusByAgent = Map.of(
+                "reachline",
+                406,
+                "reachline/" + (Protocols.RESULTS - 1),
+                406,
+                "reachline/" + Protocols.RESULTS,
+                200,
+                "reachline-dashboard/1",
+                200);
+        for (String agent : statusByAgent.keySet()) {
+            assertThat(send(request("/api/v1/jobs/clean?wait=0").headers("Accept", "*/*", "User-Agent", agent))
+                            .statusCode())
+                    .as(agent)
+                    .isEqualTo(statusByAgent.get(agent));
+        }
     }
 
     @Test

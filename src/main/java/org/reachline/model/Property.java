@@ -1,5 +1,6 @@
 package org.reachline.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param spelling what the model's text says, without its layout and, at the top level, without its bounds; empty if the claim comes from elsewhere
  * @param configuration the one in which it is judged, or null if it is about the whole graph
  * @param family tells local properties of one name apart. It is equal where they have the same text, bounds aside.
+ * @param excused null unless its text has {@code unless}
  */
 public record Property(
         String name,
@@ -15,7 +17,22 @@ public record Property(
         Location location,
         String spelling,
         @Nullable String configuration,
-        String family) {
+        String family,
+        @Nullable Excused excused) {
+    /**
+     * The two ends of a wait with {@code unless}, which its claim may join in one formula.
+     *
+     * @param response a {@link StateFormula.Fires} stands for a step, and any other for a state
+     */
+    public record Excused(StateFormula response, StateFormula.Marking excuse) {
+        /** Returns the response of the claim. A wait for a state needs no excuse of its own: it is one for either. */
+        public StateFormula either() {
+            return response instanceof StateFormula.Fires steps
+                    ? new StateFormula.FiresUnless(steps, excuse)
+                    : StateFormula.or(List.of(response, excuse));
+        }
+    }
+
     /** The name of the one property of a model that is queried. */
     public static final String QUERY = "query";
 
@@ -27,11 +44,11 @@ public record Property(
     }
 
     public Property(String name, Claim claim, Location location, String spelling, @Nullable String configuration) {
-        this(name, claim, location, spelling, configuration, "");
+        this(name, claim, location, spelling, configuration, "", null);
     }
 
     public Property withClaim(Claim other) {
-        return new Property(name, other, location, spelling, configuration, family);
+        return new Property(name, other, location, spelling, configuration, family, null);
     }
 
     public boolean isQuery() {

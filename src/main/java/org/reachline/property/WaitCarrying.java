@@ -31,7 +31,7 @@ public final class WaitCarrying {
     }
 
     /** Gives the places of a configuration that a formula names, and those that its transitions take from or put into. */
-    private static void addPlaces(StateFormula formula, Model model, int configuration, Consumer<Integer> places) {
+    public static void addPlaces(StateFormula formula, Model model, int configuration, Consumer<Integer> places) {
         formula.parts().forEach(part -> {
             if (part instanceof StateFormula.Marking marking) {
                 marking.formulas().get(configuration).places().forEach(places);

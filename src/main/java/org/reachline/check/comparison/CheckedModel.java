@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.hash.HashCode;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.ConfigurationVerdict;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -24,6 +27,8 @@ import org.reachline.model.Instance;
 import org.reachline.model.InstancePaths;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
+import org.reachline.model.Switch;
+import org.reachline.model.language.ControllerSettings;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
@@ -38,23 +43,50 @@ final class CheckedModel {
     final ParsedModel parsed;
     final Definitions text;
     final Result result;
+    /** By the names of their modules. */
+    final Map<String, ControllerSettings> controllers;
+
+    private final Supplier<CheckedModel> outline;
     private final Map<String, Integer> indexes = new LinkedHashMap<>();
     private final Map<Integer, NetDigests> digests = new HashMap<>();
     private final ListMultimap<String, Assumption> assumptions;
     private final Map<String, AssumedNet> assumed = new HashMap<>();
-    private final Supplier<ObligationSet> obligations = Suppliers.memoize(() -> Obligations.of(this));
+    private final Supplier<ObligationSet> obligations;
+    private final Supplier<Map<String, Switch>> switches =
+            Suppliers.memoize(() -> Maps.uniqueIndex(model().switches(), Switch::name));
     private final Supplier<Map<String, PropertyResult>> verdicts = Suppliers.memoize(() -> properties().stream()
             .filter(one -> Allowance.named(one.name()).isEmpty())
             .collect(Collectors.toMap(PropertyResult::title, one -> one, (first, _) -> first)));
 
     CheckedModel(Sources sources, Result result) {
+        this(sources, ModelReader.parse(sources), result, null);
+    }
+
+    /** @param whole the model of which this is the outline, if it is one */
+    private CheckedModel(Sources sources, ParsedModel parsed, Result result, @Nullable CheckedModel whole) {
         this.sources = sources;
-        parsed = ModelReader.parse(sources);
-        text = ModelReader.definitions(sources);
+        this.parsed = parsed;
         this.result = result;
+        text = whole == null ? ModelReader.definitions(sources) : whole.text;
+        controllers = whole == null ? ControllerSettings.in(sources) : Map.of();
+        outline = Suppliers.memoize(() ->
+                controllers.isEmpty() ? this : new CheckedModel(sources, ModelReader.outline(sources), result, this));
+        obligations = whole == null ? Suppliers.memoize(() -> Obligations.of(this)) : whole.obligations;
         assumptions = Multimaps.index(
                 parsed.assumptions(), line -> Objects.requireNonNullElse(line.configuration(), Obligation.EVERYWHERE));
         nets().forEach(net -> indexes.put(net.name(), indexes.size()));
+    }
+
+    /** Returns the model in which formulas are compared. It has the same configurations and switches, but of a controller only the names. */
+    CheckedModel outline() {
+        return outline.get();
+    }
+
+    /** Returns a digest of the {@code when} of a switch. */
+    HashCode guardOf(Switch change) {
+        return outline()
+                .digests(change.source())
+                .of(requireNonNull(outline().switches.get().get(change.name())).guard());
     }
 
     Model model() {
@@ -138,6 +170,11 @@ final class CheckedModel {
     /** Is empty for one of the model's own properties that is undecided, or whose configuration is not entered. */
     Optional<PropertyResult> verdictOn(Property property) {
         return Optional.ofNullable(verdicts.get().get(property.title()));
+    }
+
+    /** Whether a verdict comes from a count, which measures every time that has a bound. A proof may stand in for it even in a complete result. */
+    boolean hasMeasured(PropertyResult verdict) {
+        return result instanceof Result.Complete && verdict.provedBy() == null && verdict.atMost() == null;
     }
 
     /** Returns the model without those of its own properties that its check could not decide, since no further one could. */

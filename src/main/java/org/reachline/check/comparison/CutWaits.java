@@ -79,9 +79,7 @@ final class CutWaits implements Easing {
     }
 
     private static String identityOf(CheckedModel side, Switch change) {
-        return side.nets().get(change.target()).name()
-                + WHEN
-                + side.digests(change.source()).of(change.guard());
+        return side.nets().get(change.target()).name() + WHEN + side.guardOf(change);
     }
 
     /** Whether an urgent switch would end a wait of one of the revision's properties, if it were open during one. */

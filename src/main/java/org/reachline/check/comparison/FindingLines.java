@@ -149,7 +149,7 @@ final class FindingLines {
     private String describe(Switch way) {
         return (way.urgent() ? "urgent from " : "from ")
                 + side.nets().get(way.source()).name() + " when "
-                + side.digests(way.source()).of(way.guard());
+                + side.guardOf(way);
     }
 
     /** Labels a configuration with a finding, and with what is broken there. */

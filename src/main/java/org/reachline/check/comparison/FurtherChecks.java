@@ -1,20 +1,28 @@
 package org.reachline.check.comparison;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
 import org.reachline.model.Property;
+import org.reachline.model.Switch;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.language.text.FindingRules;
 import org.reachline.model.task.CheckOptions;
 
 /**
@@ -22,16 +30,45 @@ import org.reachline.model.task.CheckOptions;
  * then reused. All share one time limit. Thread-safe.
  */
 final class FurtherChecks {
+    private static final FindingRules ALLOWING_ALL =
+            new FindingRules(EnumSet.allOf(Allowance.class), ImmutableSetMultimap.of(), Set.of(), Set.of());
+    /** The time for a count that a job with {@code --verdicts-only} has not asked for, if it has no time limit. */
+    private static final long UNASKED_COUNT_MILLIS = 60_000;
+
     private final RevisionComparer.Checker checker;
     private final CheckOptions options;
     private final Executor steps;
-    private final Stopwatch age = Stopwatch.createStarted();
+    private final Stopwatch age;
 
     /** @param steps runs whatever follows a check */
     FurtherChecks(RevisionComparer.Checker checker, CheckOptions options, Executor steps) {
+        this(checker, options.forFollowUps(), steps, Stopwatch.createStarted());
+    }
+
+    private FurtherChecks(RevisionComparer.Checker checker, CheckOptions options, Executor steps, Stopwatch age) {
         this.checker = checker;
-        this.options = options.forFollowUps();
+        this.options = options;
         this.steps = steps;
+        this.age = age;
+    }
+
+    /** Returns a model with other nets and switches, which allows all that a check could find in it. */
+    static ParsedModel askingNothing(Model original, List<Configuration> nets, List<Switch> switches) {
+        return new ParsedModel(
+                        new Model(nets, switches, original.rules(), original.initial(), original.unit()), List.of())
+                .asking(ALLOWING_ALL, List.of());
+    }
+
+    /** Returns checks that count the states, and so measure every time. Is empty if these do. */
+    Optional<FurtherChecks> counting() {
+        if (!options.verdictsOnly()) {
+            return Optional.empty();
+        }
+        CheckOptions counts = options.withVerdictsOnly(false);
+        return Optional.of(
+                options.timeLimitMillis() > 0
+                        ? new FurtherChecks(checker, counts, steps, age)
+                        : new FurtherChecks(checker, counts.within(UNASKED_COUNT_MILLIS), steps));
     }
 
     CompletableFuture<Result> check(ParsedModel variant) {

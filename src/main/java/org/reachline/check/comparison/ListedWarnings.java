@@ -19,7 +19,8 @@ final class ListedWarnings {
 
     private final boolean openEverywhere;
 
-    ListedWarnings(Result result, Warning.Kind kind) {
+    /** @param denied whether the check had to judge that kind, or else list it as undecided */
+    ListedWarnings(Result result, Warning.Kind kind, boolean denied) {
         if (!(result instanceof Result.Judged judged)) {
             openEverywhere = true;
             return;
@@ -38,8 +39,16 @@ final class ListedWarnings {
                 .flatMap(one -> Stream.ofNullable(one.configuration()))
                 .forEach(openIn::add);
         openEverywhere = (result instanceof Result.Decided decided && decided.leavesUnjudged(kind))
+                || (!denied && isCutShort(judged))
                 || undecided.stream().anyMatch(one -> one.configuration() == null)
                 || subjects.stream().anyMatch(Warning.Subject::standsForMore);
+    }
+
+    /** Whether a count has met a limit while it judged. Proofs then stand in for its verdicts, but not for its warnings. */
+    private static boolean isCutShort(Result.Judged result) {
+        return result instanceof Result.Complete
+                && (!result.undecided().isEmpty()
+                        || result.properties().stream().anyMatch(verdict -> verdict.provedBy() != null));
     }
 
     /** Tells whether a warning is about a subject, there or in all configurations. Is empty if that is open. */

@@ -1,6 +1,7 @@
 package org.reachline.check.comparison;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.hash.HashCode;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Transition;
 
@@ -32,7 +34,7 @@ final class LiveSteps implements Obligation.Extent {
         digests = side.digests(configuration);
         transitions = steps.transitions().get(configuration);
         mayRestart = seesSwitches && !side.model().switches().isEmpty();
-        names = own().map(Transition::name).collect(Collectors.toSet());
+        names = own().flatMap(one -> lastingName(one).stream()).collect(Collectors.toSet());
     }
 
     /** Returns the steps of a claim that is a {@code live}. No other formula of a model's text can name any. */
@@ -44,6 +46,14 @@ final class LiveSteps implements Obligation.Extent {
                         .map(StateFormula.Fires.class::cast)
                         .findFirst()
                 : Optional.empty();
+    }
+
+    /** A controller's reactions to one cause count as one. Its auxiliary transitions have no name, and fire only with those that have. */
+    private static Optional<String> lastingName(Transition transition) {
+        String name = transition.name();
+        return ReactionNames.isGenerated(name)
+                ? ReactionNames.told(name).map(told -> told.instance() + "." + ReactionNames.spelledCause(name))
+                : Optional.of(name);
     }
 
     Set<String> names() {
@@ -59,38 +69,51 @@ final class LiveSteps implements Obligation.Extent {
 
     /** Returns the names of the earlier transitions, of those that can fire just when one of them can, and of renamed ones. */
     private Set<String> asGoodAs(LiveSteps old) {
-        Set<HashCode> enablings = own().filter(one -> old.names.contains(one.name()))
+        Set<HashCode> enablings = written()
+                .filter(one -> old.names.contains(one.name()))
                 .map(digests::ofEnabling)
                 .collect(Collectors.toSet());
-        Set<HashCode> gone = old.own()
+        Set<HashCode> gone = old.written()
                 .filter(one -> !names.contains(one.name()))
                 .map(old.digests::ofRule)
                 .collect(Collectors.toSet());
-        return own().filter(one -> enablings.contains(digests.ofEnabling(one)) || gone.contains(digests.ofRule(one)))
+        return own().filter(one -> ReactionNames.isGenerated(one.name())
+                        ? lastingName(one).filter(old.names::contains).isPresent()
+                        : enablings.contains(digests.ofEnabling(one)) || gone.contains(digests.ofRule(one)))
                 .map(Transition::name)
                 .collect(Collectors.toSet());
+    }
+
+    private Stream<Transition> written() {
+        return own().filter(one -> !ReactionNames.isGenerated(one.name()));
     }
 
     private Stream<Transition> own() {
         return transitions.stream().map(net.transitions()::get);
     }
 
-    /** Strikes out, again and again, each transition that takes from a place which none of the rest fills. */
+    /** Strikes out, again and again, each transition that takes from a place which none of the rest fills, or that none of the rest drives. */
     private BitSet mayRepeatWithout(Set<String> excluded) {
+        List<Transition> all = net.transitions();
         BitSet rest = new BitSet();
+        rest.set(0, all.size());
         int[] fillers = new int[net.places().size()];
         ListMultimap<Integer, Integer> takers = ArrayListMultimap.create();
-        for (int index = 0; index < net.transitions().size(); index++) {
-            Transition transition = net.transitions().get(index);
-            if (!excluded.contains(transition.name())) {
-                rest.set(index);
-                transition.puts().forEach(put -> fillers[put.place()]++);
-                for (Transition.Take take : transition.takes()) {
-                    takers.put(take.place(), index);
-                }
+        ListMultimap<Integer, Integer> driven = ArrayListMultimap.create();
+        Queue<Integer> struck = new ArrayDeque<>();
+        for (int index = 0; index < all.size(); index++) {
+            Transition transition = all.get(index);
+            transition.puts().forEach(put -> fillers[put.place()]++);
+            for (Transition.Take take : transition.takes()) {
+                takers.put(take.place(), index);
+            }
+            for (int driver : Iterables.concat(transition.triggers())) {
+                driven.put(driver, index);
+            }
+            if (excluded.contains(transition.name()) || !transition.isTriggeredBy(rest::get)) {
+                struck.add(index);
             }
         }
-        Queue<Integer> struck = new ArrayDeque<>();
         for (int place = 0; place < fillers.length; place++) {
             fillers[place] += mayRestart && net.places().get(place).tokens() > 0 ? 1 : 0;
             if (fillers[place] == 0) {
@@ -101,11 +124,14 @@ final class LiveSteps implements Obligation.Extent {
             int index = struck.remove();
             if (rest.get(index)) {
                 rest.clear(index);
-                for (Transition.Put put : net.transitions().get(index).puts()) {
+                for (Transition.Put put : all.get(index).puts()) {
                     if (--fillers[put.place()] == 0) {
                         struck.addAll(takers.get(put.place()));
                     }
                 }
+                driven.get(index).stream()
+                        .filter(forced -> rest.get(forced) && !all.get(forced).isTriggeredBy(rest::get))
+                        .forEach(struck::add);
             }
         }
         return rest;

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.reachline.check.PropertyResult;
-import org.reachline.check.Result;
 import org.reachline.decide.Question;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
@@ -35,8 +34,7 @@ record NeedOfFairness(FurtherChecks further) implements Easing {
             if (byTime && (verdict.value() != null || verdict.atMost() != null)) {
                 continue;
             }
-            // Only a check that counts the states measures every time that has a bound.
-            if (byTime && side.result instanceof Result.Complete) {
+            if (byTime && side.hasMeasured(verdict)) {
                 unbounded.add(question);
             } else {
                 claims.put(question, property.withClaim(withoutFairness(property.claim())));

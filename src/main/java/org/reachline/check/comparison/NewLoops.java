@@ -94,18 +94,18 @@ record NewLoops(CheckedModel old, CheckedModel revised, FurtherChecks further) {
                         entered.contains(name) && !candidates(side, name).isEmpty())
                 .toList();
         FindingRules rules = side.parsed.findingRules();
-        Answers<String> own = read(side.result, suspects);
+        Answers<String> own = read(side.result, rules.denied().contains(CYCLE), suspects);
         if (!side.isJudged()
                 || (own.open().isEmpty() && suspects.stream().noneMatch(name -> rules.allows(CYCLE, name)))) {
             return CompletableFuture.completedFuture(own);
         }
         return further.check(side.parsed.asking(
                         rules.denying(CYCLE), side.decidedPart().properties()))
-                .thenApply(result -> read(result, suspects));
+                .thenApply(result -> read(result, true, suspects));
     }
 
-    private static Answers<String> read(Result result, List<String> configurations) {
-        ListedWarnings cycles = new ListedWarnings(result, Warning.Kind.ZERO_TIME_CYCLE);
+    private static Answers<String> read(Result result, boolean denied, List<String> configurations) {
+        ListedWarnings cycles = new ListedWarnings(result, Warning.Kind.ZERO_TIME_CYCLE, denied);
         return Answers.of(configurations, name -> cycles.about(null, name));
     }
 
@@ -125,7 +125,7 @@ record NewLoops(CheckedModel old, CheckedModel revised, FurtherChecks further) {
         return indexes;
     }
 
-    /** Measures the shortest time of {@code t leads to t}. */
+    /** Measures the shortest time of {@code t leads to t}. That fails if {@code t} need not come again, and only a count then gives the time. */
     private CompletableFuture<Answers<Repeat>> repeatsIn(CheckedModel side, Collection<Repeat> questions) {
         Map<String, Map<String, List<Integer>>> candidates = new HashMap<>();
         Map<Repeat, Property> claims = new LinkedHashMap<>();
@@ -137,7 +137,14 @@ record NewLoops(CheckedModel old, CheckedModel revised, FurtherChecks further) {
                 claims.put(question, cycleTime(side, question.configuration, transitions));
             }
         }
-        return further.judge(side.parsed, claims, NewLoops::mayTakeNoTime);
+        return further.judge(side.parsed, claims, NewLoops::mayTakeNoTime)
+                .thenCompose(decided -> further.counting()
+                        .map(counting -> counting.judge(
+                                        side.parsed,
+                                        Maps.filterKeys(claims, decided.open()::contains),
+                                        NewLoops::mayTakeNoTime)
+                                .thenApply(new Answers<>(decided.yes(), Set.of())::and))
+                        .orElseGet(() -> CompletableFuture.completedFuture(decided)));
     }
 
     /** After a count, the lack of a shortest time means that the response never comes. Otherwise it may mean nothing. */

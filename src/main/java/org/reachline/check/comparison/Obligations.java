@@ -21,13 +21,14 @@ import org.reachline.model.language.text.RequiredEvent;
 
 /**
  * Lists all that decides a model's verdicts besides its plant, which is its nets and switches. The plant is what a revision may
- * edit. All else is an obligation.
+ * edit. All else is an obligation, but for the options of controllers, which {@link ControllerLimits} compares.
  */
 final class Obligations {
     private Obligations() {}
 
     /** The pattern names every part of a model, so that one cannot be added without saying here what it obliges to. */
-    static ObligationSet of(CheckedModel side) {
+    static ObligationSet of(CheckedModel whole) {
+        CheckedModel side = whole.outline();
         return switch (side.parsed) {
             case ParsedModel(
                     Model(
@@ -55,7 +56,7 @@ final class Obligations {
                                 setting("firing", firing.name().toLowerCase(Locale.ROOT)),
                                 setting("timing", timing.name().toLowerCase(Locale.ROOT)),
                                 setting("initial", nets.get(initial).name())),
-                        new PropertyObligations(side).of(properties, outputReadings),
+                        new PropertyObligations(whole).of(properties, outputReadings),
                         nets.stream().flatMap(net -> invariants(net, side)),
                         requiredEvents.stream().map(event -> required(event, side))));
         };

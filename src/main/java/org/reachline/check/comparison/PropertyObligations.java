@@ -8,7 +8,9 @@ import com.google.common.hash.HashCode;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,7 +30,11 @@ import org.reachline.semantics.warning.PropertyPlaces;
 
 /** Lists what a model's own properties oblige it to. Use once. */
 final class PropertyObligations {
+    private final CheckedModel whole;
     private final CheckedModel side;
+    /** The transitions of each {@code live} by its title. An outline lacks those of controllers. */
+    private final Map<String, StateFormula.Fires> liveSteps = new HashMap<>();
+
     private final Stream.Builder<Obligation> obligations = Stream.builder();
 
     /** The bounds of a {@code leads to}. They are compared as real times if both models have a unit. */
@@ -57,8 +63,13 @@ final class PropertyObligations {
         }
     }
 
-    PropertyObligations(CheckedModel side) {
-        this.side = side;
+    PropertyObligations(CheckedModel whole) {
+        this.whole = whole;
+        side = whole.outline();
+        whole.parsed
+                .properties()
+                .forEach(property ->
+                        LiveSteps.in(property.claim()).ifPresent(steps -> liveSteps.put(property.title(), steps)));
     }
 
     Stream<Obligation> of(List<Property> properties, List<OutputReading> outputs) {
@@ -89,7 +100,7 @@ final class PropertyObligations {
         HashCode text = digest(property.spelling() + stepSides);
         add(Kind.PROPERTY, property, text, boundsOf(property.claim()), Obligation.EVERYWHERE, List.of());
         PropertyPlaces places = new PropertyPlaces(side.model(), property);
-        Optional<StateFormula.Fires> live = LiveSteps.in(property.claim());
+        Optional<StateFormula.Fires> live = Optional.ofNullable(liveSteps.get(property.title()));
         List<LiveSteps> sites = new ArrayList<>();
         for (int index = 0; index < side.nets().size(); index++) {
             String where = side.nets().get(index).name();
@@ -98,7 +109,7 @@ final class PropertyObligations {
                 add(Kind.PLACE_READ, property, digest(path, text), Extent.WHOLE, where, List.of(path));
             }
             if (live.isPresent() && !live.get().transitions().get(index).isEmpty()) {
-                LiveSteps steps = new LiveSteps(side, index, live.get(), true);
+                LiveSteps steps = new LiveSteps(whole, index, live.get(), true);
                 add(Kind.LIVE_STEPS, property, text, steps, where, steps.names());
                 sites.add(steps);
             }
@@ -130,9 +141,9 @@ final class PropertyObligations {
 
     private void addLocal(Property property, String where) {
         int index = side.indexOf(where);
-        Optional<StateFormula.Fires> live = LiveSteps.in(property.claim());
+        Optional<StateFormula.Fires> live = Optional.ofNullable(liveSteps.get(property.title()));
         if (live.isPresent()) {
-            LiveSteps steps = new LiveSteps(side, index, live.get(), false);
+            LiveSteps steps = new LiveSteps(whole, index, live.get(), false);
             add(Kind.PROPERTY, property, digest(property.spelling()), Extent.WHOLE, where, steps.names());
             add(Kind.LIVE_STEPS, property, digest(property.spelling()), steps, where, steps.names());
             return;
@@ -140,7 +151,13 @@ final class PropertyObligations {
         NetDigests digests = side.digests(index);
         HashCode meaning = switch (property.claim()) {
             case Claim.Holds holds -> digest("holds", digests.of(holds.formula()), digests.of(holds.premise()));
-            case Claim.LeadsTo leads -> digest("leads to", digests.of(leads.trigger()), digests.of(leads.response()));
+            case Claim.LeadsTo leads -> {
+                Property.Excused ends = property.excused();
+                HashCode response = ends == null
+                        ? digests.of(leads.response())
+                        : digest("unless", digests.of(ends.response()), digests.of(ends.excuse()));
+                yield digest("leads to", digests.of(leads.trigger()), response);
+            }
             case Claim.Count _, Claim.Free _, Claim.Bound _ ->
                 throw new IllegalStateException("no text has such a local property: " + property.title());
         };

@@ -231,7 +231,7 @@ public final class RevisionComparer {
                 .collect(Collectors.toSet());
     }
 
-    /** A value that is left out has no bound, unless the property now asks something else or the states were not counted. */
+    /** A value that is left out has no bound, unless the property now asks something else or was not measured. */
     private List<RevisionComparison.Growth> grown(CheckedModel old, Set<Finding> unasked) {
 
         Map<String, BigInteger> earlier = new HashMap<>();
@@ -244,7 +244,7 @@ public final class RevisionComparer {
         for (PropertyResult property : revised.properties()) {
             BigInteger from = earlier.get(property.title());
             BigInteger to = property.value();
-            boolean unbounded = revised.result instanceof Result.Complete && !unasked.contains(Finding.of(property));
+            boolean unbounded = revised.hasMeasured(property) && !unasked.contains(Finding.of(property));
             if (from != null && (to == null ? unbounded : to.compareTo(from) > 0)) {
                 grown.add(new RevisionComparison.Growth(
                         property.name(), property.configuration(), from, to, property.unit()));

@@ -21,7 +21,14 @@ import org.reachline.model.language.text.OpenInput;
 final class SameModel {
     private SameModel() {}
 
+    /** A controller's net does not show a bound that none of its values comes near, so its outline and its ranges must agree too. */
     static boolean test(CheckedModel old, CheckedModel revised) {
+        return haveSameNets(old, revised)
+                && ControllerLimits.areAlike(old, revised)
+                && (old.controllers.isEmpty() || haveSameNets(old.outline(), revised.outline()));
+    }
+
+    private static boolean haveSameNets(CheckedModel old, CheckedModel revised) {
         return plant(old).mayBeLike(plant(revised))
                 && (withSharedNames(old, revised).isLike(withSharedNames(revised, old))
                         || withPositions(old).isLike(withPositions(revised)));

@@ -37,7 +37,7 @@ record Vacuity(FurtherChecks further) implements Easing {
         boolean allowed =
                 rules.allows(Allowance.VACUOUS_PROPERTY) || rules.waivedIn().containsKey(Allowance.VACUOUS_PROPERTY);
         ListMultimap<String, Property> namesakes = Multimaps.index(side.parsed.properties(), Property::name);
-        Answers<Question> own = read(side.result, suspects);
+        Answers<Question> own = read(side.result, rules.denied().contains(Allowance.VACUOUS_PROPERTY), suspects);
         if (own.open().isEmpty()
                 && suspects.stream()
                         .allMatch(one ->
@@ -47,10 +47,16 @@ record Vacuity(FurtherChecks further) implements Easing {
         // Properties of different families are warned of one by one.
         List<Property> apart = side.decidedPart().properties().stream()
                 .map(one -> new Property(
-                        one.name(), one.claim(), one.location(), one.spelling(), one.configuration(), one.title()))
+                        one.name(),
+                        one.claim(),
+                        one.location(),
+                        one.spelling(),
+                        one.configuration(),
+                        one.title(),
+                        one.excused()))
                 .toList();
         return further.check(side.parsed.asking(rules.denying(Allowance.VACUOUS_PROPERTY), apart))
-                .thenApply(result -> read(result, suspects));
+                .thenApply(result -> read(result, true, suspects));
     }
 
     /** A wait that takes some time has begun. */
@@ -58,8 +64,8 @@ record Vacuity(FurtherChecks further) implements Easing {
         return verdict.holds() && (verdict.value() == null || verdict.value().signum() == 0);
     }
 
-    private static Answers<Question> read(Result result, List<Question> questions) {
-        ListedWarnings vacuous = new ListedWarnings(result, Warning.Kind.VACUOUS_PROPERTY);
+    private static Answers<Question> read(Result result, boolean denied, List<Question> questions) {
+        ListedWarnings vacuous = new ListedWarnings(result, Warning.Kind.VACUOUS_PROPERTY, denied);
         Set<String> undecided = result instanceof Result.Judged judged ? Set.copyOf(judged.undecidedNames()) : Set.of();
         return Answers.of(
                 questions,

@@ -2,14 +2,11 @@ package org.reachline.check.comparison;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableSetMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
@@ -20,8 +17,6 @@ import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
 import org.reachline.model.language.ParsedModel;
-import org.reachline.model.language.text.Allowance;
-import org.reachline.model.language.text.FindingRules;
 import org.reachline.platform.memory.JobBudget;
 
 /**
@@ -32,9 +27,6 @@ import org.reachline.platform.memory.JobBudget;
  * fails in the variant exactly if the switch is open in a state in which it waits. The model's own states and steps stay as they are.
  */
 final class WaitProbe {
-    private static final FindingRules ALLOWING_ALL =
-            new FindingRules(EnumSet.allOf(Allowance.class), ImmutableSetMultimap.of(), Set.of(), Set.of());
-
     private final Model original;
 
     /** The index of each switch's sink, by the switch's name. */
@@ -93,9 +85,7 @@ final class WaitProbe {
 
     /** Returns the variant, which asks nothing of itself. */
     ParsedModel model() {
-        return new ParsedModel(
-                        new Model(nets, switches, original.rules(), original.initial(), original.unit()), List.of())
-                .asking(ALLOWING_ALL, List.of());
+        return FurtherChecks.askingNothing(original, nets, switches);
     }
 
     /** Returns the claim about the variant that fails if a wait of a claim about the model can meet one of some watched switches. */

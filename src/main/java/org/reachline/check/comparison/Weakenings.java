@@ -1,18 +1,20 @@
 package org.reachline.check.comparison;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.Finding;
 import org.reachline.check.comparison.InheritanceGaps.Gap;
 import org.reachline.check.comparison.Obligation.Kind;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.language.Edits;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.text.Assumption;
@@ -29,24 +31,33 @@ final class Weakenings {
     private final Set<String> edited;
     private final List<Loss> losses = new ArrayList<>();
 
-    /** With the first kind of obligation that each has lost. */
-    private final Map<Finding, Kind> unasked = new HashMap<>();
+    private final Set<Finding> unasked = new HashSet<>();
 
     /** @param sameModel whether {@link SameModel} has paired all obligations of the configurations, whatever their names */
     Weakenings(CheckedModel old, CheckedModel revised, Edits edits, boolean sameModel) {
         this.old = old;
         this.revised = revised;
-        edited = Set.copyOf(edits.modules());
+        ModuleDemands modules = old.text.demands();
+        // In another unit the same numbers are other times.
+        edited = hasOtherUnit() ? modules.names() : Set.copyOf(edits.modules());
         if (!sameModel) {
             compareConfigurations();
             compareGaps();
+            ControllerLimits limits = new ControllerLimits(old, revised);
+            losses.addAll(limits.losses());
+            unasked.addAll(limits.unasked());
         }
-        ModuleDemands modules = old.text.demands();
         Set<String> touched = modules.withUsers(edited);
         if (!touched.isEmpty() && !(sameModel && modules.areRenamedIn(revised.text.demands()))) {
             Set<String> used = old.usedModules();
             touched.stream().filter(modules::has).forEach(module -> compareModule(module, used.contains(module)));
         }
+    }
+
+    private boolean hasOtherUnit() {
+        ClockUnit before = old.model().unit();
+        ClockUnit after = revised.model().unit();
+        return before != null && after != null && !before.equals(after);
     }
 
     private void compareConfigurations() {
@@ -71,20 +82,23 @@ final class Weakenings {
                     new ObligationSet(Obligations.builtIn(revised.parsed.findingRules(), name)),
                     told);
         }
-        new NewAssumptions(old, revised).losses().forEach(losses::add);
+        new NewAssumptions(old.outline(), revised.outline()).losses().forEach(losses::add);
     }
 
     private void compare(List<Obligation> before, ObligationSet after, Set<String> told) {
-        for (Obligation one : before) {
-            if (!after.covers(one, one.where())) {
-                Finding finding = one.finding();
-                boolean isFirstLoss =
-                        finding == null || unasked.computeIfAbsent(finding, _ -> one.kind()) == one.kind();
-                if (isFirstLoss && !told.contains(one.where())) {
-                    losses.add(after.lossOf(one, one.where()));
-                }
-            }
-        }
+        List<Obligation> lost =
+                before.stream().filter(one -> !after.covers(one, one.where())).toList();
+        lost.stream().flatMap(one -> Stream.ofNullable(one.finding())).forEach(unasked::add);
+        // A property that says something else, or is gone, has lost all that belongs to it.
+        Set<Finding> rewritten = lost.stream()
+                .filter(one -> one.kind() == Kind.PROPERTY
+                        && after.withMeaningOf(one, one.where()).isEmpty())
+                .flatMap(one -> Stream.ofNullable(one.finding()))
+                .collect(Collectors.toSet());
+        lost.stream()
+                .filter(one -> !told.contains(one.where())
+                        && (one.kind() == Kind.PROPERTY || !rewritten.contains(one.finding())))
+                .forEach(one -> losses.add(after.lossOf(one, one.where())));
     }
 
     /** Holds a configuration to its base's invariants, and to whatever else its base has from the old model. */
@@ -94,18 +108,21 @@ final class Weakenings {
                 .map(Weakenings::identity)
                 .collect(Collectors.toSet());
         Set<HashCode> oldMeanings = oldMeanings();
-        Map<List<?>, Kind> firstKinds = new HashMap<>();
+        Set<List<?>> lackedProperties = new HashSet<>();
         for (Gap gap :
                 InheritanceGaps.in(revised, revised.isJudged() ? revised.perhapsEntered() : revised.surelyEntered())) {
             Obligation lacked = gap.lacked();
             boolean binds = lacked.kind() == Kind.INVARIANT || oldMeanings.contains(lacked.meaning());
             boolean isHeldToItsOwn = wereEntered.contains(gap.where())
                     && !old.obligations().withMeaningOf(lacked, gap.where()).isEmpty();
+            List<?> site = Arrays.asList(lacked.finding(), gap.where());
             if (binds
                     && !isHeldToItsOwn
                     && !oldGaps.contains(identity(gap))
-                    && firstKinds.computeIfAbsent(Arrays.asList(lacked.finding(), gap.where()), _ -> lacked.kind())
-                            == lacked.kind()) {
+                    && (lacked.kind() == Kind.PROPERTY || !lackedProperties.contains(site))) {
+                if (lacked.kind() == Kind.PROPERTY) {
+                    lackedProperties.add(site);
+                }
                 losses.add(revised.obligations().lossOf(lacked, gap.where()));
             }
         }
@@ -138,7 +155,8 @@ final class Weakenings {
     }
 
     private Stream<Obligation> demands(CheckedModel side, String module, boolean used, String where) {
-        return side.text.demands().of(module, edited, !used).stream()
+        long scale = hasOtherUnit() ? requireNonNull(side.model().unit()).micros() : 1;
+        return side.text.demands().of(module, edited, !used, scale).stream()
                 .map(demand -> new Obligation(
                         kindOf(demand),
                         demand.name(),
@@ -166,7 +184,7 @@ final class Weakenings {
 
     /** Returns the failures of the old model's invariants and properties that the revision does not ask about. */
     Set<Finding> unasked() {
-        return unasked.keySet();
+        return unasked;
     }
 
     List<Loss> losses() {

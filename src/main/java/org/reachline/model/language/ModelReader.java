@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.ClockUnit;
@@ -27,7 +28,9 @@ import org.reachline.model.language.diagnostic.Spelling;
 import org.reachline.model.language.expansion.ExpandedText;
 import org.reachline.model.language.pnml.FormulaReader;
 import org.reachline.model.language.pnml.PnmlReader;
+import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Statement;
+import org.reachline.model.language.text.ControllerOutline;
 import org.reachline.model.language.text.Definitions;
 import org.reachline.model.language.text.ModelBuilder;
 import org.reachline.model.language.text.PropertyResolver;
@@ -78,7 +81,7 @@ public final class ModelReader {
                 throw new ModelException(
                         main.name(), "a formula file needs a PNML net; give this model its own properties");
             }
-            return readText(files, main, questions);
+            return readText(files, main, questions, UnaryOperator.identity());
         }
         if (!questions.constants().isEmpty()) {
             throw new ModelException(main.name(), "a PNML net has no constants that could be set");
@@ -249,10 +252,23 @@ public final class ModelReader {
         return file.read(reader);
     }
 
-    private static ParsedModel readText(FileIndex files, SourceFile main, Questions questions) {
+    /** Reads a valid model that is no PNML net, with the {@link ControllerOutline} in the place of each controller. */
+    public static ParsedModel outline(Sources sources) {
+        FileIndex files = new FileIndex(sources);
+        return readText(
+                files,
+                files.main(),
+                sources.asked(),
+                declaration -> declaration instanceof Declaration.ModuleType module
+                        ? ControllerOutline.of(module)
+                        : declaration);
+    }
+
+    private static ParsedModel readText(
+            FileIndex files, SourceFile main, Questions questions, UnaryOperator<Declaration> form) {
         ModelBuilder builder = new ModelBuilder();
         ExpandedText expansion = expansion(files, main, questions.constants());
-        expansion.declarations().forEach(builder::add);
+        expansion.declarations().stream().map(form).forEach(builder::add);
         Model model = builder.build(main.name());
         String query = questions.query();
         return new ParsedModel(

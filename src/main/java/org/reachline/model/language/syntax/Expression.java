@@ -24,7 +24,7 @@ public sealed interface Expression {
             List<Operand> zero = List.of(new Numeral(0, location));
             return new Comparison(zero, needsAll ? Formula.Relation.EQUAL : Formula.Relation.UNEQUAL, zero);
         }
-        return parts.size() == 1 ? parts.getFirst() : needsAll ? new And(parts) : new Or(parts);
+        return parts.size() == 1 ? parts.getFirst() : needsAll ? new And(parts) : new Or(parts, false);
     }
 
     /** {@code not operand} */
@@ -33,8 +33,12 @@ public sealed interface Expression {
     /** Parts joined by {@code and}. */
     record And(List<Expression> parts) implements Expression {}
 
-    /** Parts joined by {@code or}. */
-    record Or(List<Expression> parts) implements Expression {}
+    /**
+     * Parts joined by {@code or}.
+     *
+     * @param isImplication whether it was written {@code p implies q}, so that its parts are {@code not p} and {@code q}
+     */
+    record Or(List<Expression> parts, boolean isImplication) implements Expression {}
 
     /** A path alone. */
     record Marked(Reference place) implements Expression {}

@@ -32,7 +32,7 @@ record ExpressionParser(Tokens tokens) {
             return premise;
         }
         Template<Expression> conclusion = implication(depth + 1);
-        return scope -> new Expression.Or(List.of(new Expression.Not(premise.in(scope)), conclusion.in(scope)));
+        return scope -> new Expression.Or(List.of(new Expression.Not(premise.in(scope)), conclusion.in(scope)), true);
     }
 
     private Template<Expression> joined(String word, Supplier<Template<Expression>> part) {

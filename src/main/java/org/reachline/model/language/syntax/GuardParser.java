@@ -76,7 +76,7 @@ record GuardParser(Tokens tokens) {
         return switch (formula) {
             case Expression.Not(Expression operand) -> asGuard(operand, !positive, use);
             case Expression.And(List<Expression> parts) -> Member.Junction.of(positive, each.apply(parts));
-            case Expression.Or(List<Expression> parts) -> Member.Junction.of(!positive, each.apply(parts));
+            case Expression.Or(List<Expression> parts, boolean _) -> Member.Junction.of(!positive, each.apply(parts));
             case Expression.Marked(Reference path)
             when path.parts().size() <= 2 -> new Member.Test(path, null, positive);
             case Expression.Comparison test

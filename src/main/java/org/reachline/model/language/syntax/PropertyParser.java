@@ -260,7 +260,14 @@ public final class PropertyParser {
             case Expression.Not(Expression operand) -> apply(Operator.NOT, List.of(asProperty(operand)));
             case Expression.And(List<Expression> parts) ->
                 apply(Operator.AND, Lists.transform(parts, PropertyParser::asProperty));
-            case Expression.Or(List<Expression> parts) ->
+            case Expression.Or(List<Expression> parts, boolean isImplication)
+            when isImplication ->
+                apply(
+                        Operator.IMPLIES,
+                        List.of(
+                                asProperty(((Expression.Not) parts.getFirst()).operand()),
+                                asProperty(parts.getLast())));
+            case Expression.Or(List<Expression> parts, boolean _) ->
                 apply(Operator.OR, Lists.transform(parts, PropertyParser::asProperty));
             case Expression.Marked _, Expression.Comparison _ -> new PropertyExpression.Atom(formula);
         };

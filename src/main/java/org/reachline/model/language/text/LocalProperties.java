@@ -149,7 +149,8 @@ final class LocalProperties {
                         name.location(),
                         site.spelling(),
                         model.configurations().get(index).name(),
-                        text));
+                        text,
+                        sides.excused()));
             });
         }
 

@@ -106,7 +106,7 @@ final class MemberText {
         return switch (formula) {
             case Expression.Not(Expression operand) -> "not " + nested(operand);
             case Expression.And(List<Expression> parts) -> sorted(parts, this::nested, " and ");
-            case Expression.Or(List<Expression> parts) -> sorted(parts, this::nested, " or ");
+            case Expression.Or(List<Expression> parts, boolean _) -> sorted(parts, this::nested, " or ");
             case Expression.Marked(Reference place) -> path(place);
             case Expression.Comparison comparison ->
                 sorted(comparison.left(), this::term, " + ")

@@ -42,7 +42,8 @@ public final class ModuleDemands {
 
     ModuleDemands(Iterable<Declaration.ModuleType> declared, Constants constants) {
         for (Declaration.ModuleType module : declared) {
-            MemberBlock block = new MemberBlock(module.name(), module.members(), constants);
+            MemberBlock block =
+                    new MemberBlock(module.name(), ControllerOutline.of(module).members(), constants);
             modules.declare(block.name, block);
             block.instances.values().forEach(part -> users.put(part.module().text(), block.name.text()));
         }
@@ -59,8 +60,9 @@ public final class ModuleDemands {
      *
      * @param edited of any other module, only the instances of these are entered, since the rest are compared on their own
      * @param withLiveSteps whether the meaning of a {@code live} has the transitions of its instance
+     * @param timeScale what one unit of time counts in the bounds
      */
-    public List<Demand> of(String module, Set<String> edited, boolean withLiveSteps) {
+    public List<Demand> of(String module, Set<String> edited, boolean withLiveSteps, long timeScale) {
         List<Demand> demands = new ArrayList<>();
         modules.find(module)
                 .ifPresent(block -> Traverser.<ModuleSite>forTree(
@@ -68,7 +70,7 @@ public final class ModuleDemands {
                                         && (edited.contains(module)
                                                 || edited.contains(inner)
                                                 || !site.module().equals(module))))
-                        .depthFirstPreOrder(new ModuleSite(modules, block))
+                        .depthFirstPreOrder(new ModuleSite(modules, block, timeScale))
                         .forEach(site -> demands.addAll(site.demands(withLiveSteps))));
         return demands;
     }
@@ -81,6 +83,10 @@ public final class ModuleDemands {
                         .filter(name -> Instance.withoutSizes(name).equals(Instance.withoutSizes(module)))
                         .min(Comparator.comparing(old::has))
                         .orElse(module);
+    }
+
+    public Set<String> names() {
+        return modules.names();
     }
 
     public boolean has(String module) {

@@ -146,7 +146,7 @@ final class ModuleGraph {
         switch (formula) {
             case Expression.Not(Expression operand) -> addFormula(part(parent, "not"), operand);
             case Expression.And(List<Expression> parts) -> addFormulas(part(parent, "and"), parts);
-            case Expression.Or(List<Expression> parts) -> addFormulas(part(parent, "or"), parts);
+            case Expression.Or(List<Expression> parts, boolean _) -> addFormulas(part(parent, "or"), parts);
             case Expression.Marked(Reference path) -> addLonePath(part(parent, "path"), ownerOf(path), path.last());
             case Expression.Comparison(List<Operand> left, Formula.Relation relation, List<Operand> right) -> {
                 int vertex = part(parent, relation.name());

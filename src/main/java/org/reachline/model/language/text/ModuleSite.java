@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Numeral;
 import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.PropertyExpression;
 import org.reachline.model.language.syntax.Reference;
@@ -37,6 +39,7 @@ final class ModuleSite {
     private static final int ELEMENTS_PER_SITE = 5;
 
     private final Namespace<MemberBlock> modules;
+    private final long timeScale;
     private final LimitedTotal size;
     private final MemberBlock block;
     private final @Nullable ModuleSite parent;
@@ -63,9 +66,11 @@ final class ModuleSite {
         }
     }
 
-    ModuleSite(Namespace<MemberBlock> modules, MemberBlock module) {
+    /** @param timeScale what one unit of time counts in the bounds */
+    ModuleSite(Namespace<MemberBlock> modules, MemberBlock module, long timeScale) {
         this(
                 modules,
+                timeScale,
                 module,
                 null,
                 "",
@@ -75,6 +80,7 @@ final class ModuleSite {
 
     private ModuleSite(
             Namespace<MemberBlock> modules,
+            long timeScale,
             MemberBlock block,
             @Nullable ModuleSite parent,
             String prefix,
@@ -82,6 +88,7 @@ final class ModuleSite {
             Map<String, Supplier<Polynomial>> values) {
         this.values = values;
         this.modules = modules;
+        this.timeScale = timeScale;
         this.block = block;
         this.parent = parent;
         this.prefix = prefix;
@@ -173,9 +180,16 @@ final class ModuleSite {
     private Polynomial value(Operand number) {
         return Polynomial.of(
                 number,
-                name -> values.getOrDefault(name.text(), () -> Polynomial.of(block.constants.value(name)))
+                literal -> scaled(literal.value(), literal.dimension()),
+                name -> values.getOrDefault(
+                                name.text(), () -> scaled(block.constants.value(name), block.constants.dimension(name)))
                         .get(),
                 elements -> size.spend(elements, block.name.location()));
+    }
+
+    private Polynomial scaled(int value, Numeral.Dimension dimension) {
+        return Polynomial.of(BigInteger.valueOf(value)
+                .multiply(BigInteger.valueOf(dimension == Numeral.Dimension.TIME ? timeScale : 1)));
     }
 
     private HashCode meaning(String written, Stream<HashCode> read) {
@@ -263,7 +277,8 @@ final class ModuleSite {
                 module.parameters.names().stream(),
                 instance.arguments().stream(),
                 (name, argument) -> inner.put(name, Suppliers.memoize(() -> value(argument))));
-        return new ModuleSite(modules, module, this, prefix + instance.name().text() + ".", arguments, inner);
+        return new ModuleSite(
+                modules, timeScale, module, this, prefix + instance.name().text() + ".", arguments, inner);
     }
 
     private HashCode digest(String statement) {

@@ -22,10 +22,10 @@ import org.reachline.model.language.syntax.Reference;
  * @param coefficients by the parameters that each term multiplies, which are sorted. The constant term has none.
  */
 record Polynomial(Map<List<String>, BigInteger> coefficients) {
-    static final Polynomial ZERO = of(0);
+    static final Polynomial ZERO = of(BigInteger.ZERO);
 
-    static Polynomial of(long constant) {
-        return new Polynomial(Map.of(List.of(), BigInteger.valueOf(constant)));
+    static Polynomial of(BigInteger constant) {
+        return new Polynomial(Map.of(List.of(), constant));
     }
 
     static Polynomial ofParameter(String name) {
@@ -33,14 +33,18 @@ record Polynomial(Map<List<String>, BigInteger> coefficients) {
     }
 
     /** @param spend is told the size of each product before that is worked out, and may throw */
-    static Polynomial of(Operand number, Function<Name, Polynomial> names, LongConsumer spend) {
+    static Polynomial of(
+            Operand number,
+            Function<Numeral, Polynomial> literals,
+            Function<Name, Polynomial> names,
+            LongConsumer spend) {
         return switch (number) {
-            case Numeral literal -> of(literal.value());
+            case Numeral literal -> literals.apply(literal);
             case Reference name -> names.apply(name.first());
             case Arithmetic arithmetic -> {
-                Polynomial value = of(arithmetic.first(), names, spend);
+                Polynomial value = of(arithmetic.first(), literals, names, spend);
                 for (Arithmetic.Operation operation : arithmetic.rest()) {
-                    Polynomial right = of(operation.operand(), names, spend);
+                    Polynomial right = of(operation.operand(), literals, names, spend);
                     value = switch (operation.operator()) {
                         case PLUS -> value.plus(right);
                         case MINUS -> value.minus(right);

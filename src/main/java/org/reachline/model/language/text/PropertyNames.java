@@ -6,6 +6,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
+import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Declaration;
@@ -40,7 +41,8 @@ interface PropertyNames {
     record Sides(
             StateFormula first,
             StateFormula premise,
-            @Nullable StateFormula response) {
+            @Nullable StateFormula response,
+            Property.@Nullable Excused excused) {
         Claim claim(Declaration.Property declared, ToIntFunction<Operand> numbers, ClaimScope scope) {
             if (response == null) {
                 return new Claim.Holds(first, premise, scope.bearingOn(first));
@@ -68,9 +70,15 @@ interface PropertyNames {
 
     default Sides sides(Declaration.Property declared) {
         PropertyExpression response = declared.response();
-        return response == null
-                ? new Sides(resolve(declared.formula()), premise(declared.formula()), null)
-                : new Sides(side(declared.formula()), StateFormula.truth(), response(response));
+        if (response == null) {
+            return new Sides(resolve(declared.formula()), premise(declared.formula()), null, null);
+        }
+        StateFormula trigger = side(declared.formula());
+        StateFormula wanted = side(response.withoutExcuse());
+        Property.Excused excused = response.excuse()
+                .map(excuse -> new Property.Excused(wanted, (StateFormula.Marking) resolve(excuse)))
+                .orElse(null);
+        return new Sides(trigger, StateFormula.truth(), excused == null ? wanted : excused.either(), excused);
     }
 
     private StateFormula premise(PropertyExpression formula) {
@@ -80,18 +88,6 @@ interface PropertyNames {
                         && inner.operator() == Operator.IMPLIES
                 ? resolve(inner.parts().getFirst())
                 : StateFormula.truth();
-    }
-
-    /** A wait for a state needs no excuse of its own: it is one for either. */
-    private StateFormula response(PropertyExpression written) {
-        StateFormula response = side(written.withoutExcuse());
-        StateFormula excuse = written.excuse().map(this::resolve).orElse(null);
-        if (excuse == null) {
-            return response;
-        }
-        return response instanceof StateFormula.Fires steps
-                ? new StateFormula.FiresUnless(steps, (StateFormula.Marking) excuse)
-                : StateFormula.or(List.of(response, excuse));
     }
 
     default StateFormula side(PropertyExpression side) {

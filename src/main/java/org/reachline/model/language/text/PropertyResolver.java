@@ -71,10 +71,14 @@ public final class PropertyResolver implements PropertyNames {
     }
 
     Property resolve(Declaration.Property declared, ClaimScope fairness) {
-        Claim claim = sides(declared).claim(declared, number -> Arithmetic.evaluate(number, this::constant), fairness);
+        Sides sides = sides(declared);
+        Claim claim = sides.claim(declared, number -> Arithmetic.evaluate(number, this::constant), fairness);
         Declaration.Property plain = declared.withoutIdleBrackets(
                 path -> meanings.stream().anyMatch(own -> own.kindOf(path, true) == Kind.STEP));
-        return ownProperty(declared.name(), claim, new MemberText(List.of(), constants, Map.of()).formulas(plain));
+        Name name = declared.name();
+        requireOwnName(name);
+        String spelling = new MemberText(List.of(), constants, Map.of()).formulas(plain);
+        return new Property(name.text(), claim, name.location(), spelling, null, "", sides.excused());
     }
 
     /** Throws {@link ModelException} if the name is that of a built-in property or a kind of warning. */

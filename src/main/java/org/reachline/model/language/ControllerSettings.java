@@ -1,0 +1,68 @@
+package org.reachline.model.language;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.iec.files.BlockOptions;
+import org.reachline.model.language.iec.network.Controller;
+import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.Variable;
+
+/**
+ * What the user has said about one controller from outside its files.
+ *
+ * @param variables those that can have a range, by their paths
+ */
+public record ControllerSettings(Map<String, Values> variables, BlockOptions options) {
+    /**
+     * The values that one variable is given.
+     *
+     * @param isInput whether it comes from outside, and so takes each value of its range. Any other must stay within it.
+     * @param range null if it has none
+     */
+    public record Values(boolean isInput, Cell.@Nullable Range range) {}
+
+    /** Returns those of a valid model's controllers, by the names of their modules. */
+    public static Map<String, ControllerSettings> in(Sources sources) {
+        FileIndex files = new FileIndex(sources);
+        BlockFiles blocks = new BlockFiles(files);
+        Map<String, ControllerSettings> all = new LinkedHashMap<>();
+        BiConsumer<SourceFile, List<String>> reader = (file, lines) -> {
+            BlockOptions options = new BlockOptions(lines);
+            Controller controller = Controller.of(file.blockXml(), blocks, options);
+            all.put(controller.name(), new ControllerSettings(variablesOf(controller), options));
+        };
+        if (files.main().isFunctionBlock()) {
+            reader.accept(files.main(), sources.asked().blockOptions());
+        } else if (!files.main().isXml()
+                && sources.files().keySet().stream()
+                        .flatMap(name -> files.find(name).stream())
+                        .anyMatch(SourceFile::isXml)) {
+            new ImportWalk(files::imported, blocks::parse).walk(files.main(), _ -> {}, reader);
+        }
+        return all;
+    }
+
+    private static Map<String, Values> variablesOf(Controller controller) {
+        Map<String, Values> variables = new LinkedHashMap<>();
+        controller
+                .blocks()
+                .forEach(block -> block.variables.values().forEach(variable -> add(variable, false, variables)));
+        controller.boundary().dataIn.values().forEach(input -> add(input, true, variables));
+        return variables;
+    }
+
+    private static void add(Variable variable, boolean isInput, Map<String, Values> variables) {
+        variable.cells().stream()
+                .findFirst()
+                .ifPresent(cell -> variables.put(
+                        variable.name(),
+                        new Values(
+                                isInput,
+                                isInput && cell.range == null && cell.type.isBool()
+                                        ? new Cell.Range(0, 1)
+                                        : cell.range)));
+    }
+}

@@ -19,6 +19,7 @@ import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Place;
 import org.reachline.model.Property;
+import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.model.canonical.CanonicalTask;
@@ -79,6 +80,13 @@ final class NamelessForm {
                 .filter(_ -> claim.scope().isLocal())
                 .<Claim>map(steps -> new Claim.Holds(steps, claim.scope()))
                 .orElse(claim));
+        // A claim does not tell a state that answers a wait from one that excuses it.
+        if (property.excused() instanceof Property.Excused(StateFormula response, StateFormula.Marking excuse)
+                && claim instanceof Claim.LeadsTo wait) {
+            claims.add(new Claim.Holds(
+                    new StateFormula.ExistsUntil(wait.trigger(), new StateFormula.ExistsUntil(excuse, response)),
+                    claim.scope()));
+        }
     }
 
     /** Is quick, and ignores the labels. */

@@ -11,17 +11,19 @@ import org.reachline.model.language.text.Assumption;
 
 /**
  * Finds the waivers of local properties and the {@code fair} and {@code rare} lines that a revision adds. A module's old line is not new
- * just because a new configuration or instance has it too.
+ * just because a new configuration or instance has it too. Nor is an old {@code allow} whose mode has gained a configuration.
  */
 final class NewAssumptions {
     private final CheckedModel old;
     private final CheckedModel revised;
     private final Set<Assumption> before;
+    private final Set<String> oldAllowLines;
 
     NewAssumptions(CheckedModel old, CheckedModel revised) {
         this.old = old;
         this.revised = revised;
         before = Set.copyOf(old.parsed.assumptions());
+        oldAllowLines = Set.copyOf(old.text.allowLines().values());
     }
 
     Stream<Loss> losses() {
@@ -44,7 +46,15 @@ final class NewAssumptions {
             return false;
         }
         String where = assumption.configuration();
-        return where == null || !comesWithItsModule(line, where);
+        return where == null
+                || !(line.isWaiver() ? comesWithItsMode(line.path(), where) : comesWithItsModule(line, where));
+    }
+
+    /** Whether a line of the old model allows something in a configuration that only the revision has. */
+    boolean comesWithItsMode(String allowed, String where) {
+        return !old.has(where)
+                && revised.text.allowLines().get(List.of(allowed, where)).stream()
+                        .anyMatch(oldAllowLines::contains);
     }
 
     private boolean comesWithItsModule(Assumption line, String where) {

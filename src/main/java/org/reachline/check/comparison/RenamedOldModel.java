@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.model.language.Edits;
 import org.reachline.model.language.Renaming;
-import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
 
 /**
@@ -15,26 +14,35 @@ import org.reachline.model.language.diagnostic.ModelException;
  * @param renames a line for each name
  */
 record RenamedOldModel(CheckedModel model, List<String> renames) {
-    /** Is empty if no rename is found, or a check is without a verdict. The new result mostly comes from the store, whose keys have no names. */
-    static CompletableFuture<Optional<RenamedOldModel>> find(
-            CheckedModel old, CheckedModel revised, FurtherChecks further) {
+    /** Is empty if no rename is found. It has the old model's result, which has the old names until it is {@link #checked}. */
+    static Optional<RenamedOldModel> find(CheckedModel old, CheckedModel revised) {
         try {
             Renaming renaming = Renaming.between(old.sources, old.text, revised.sources, revised.text);
-            if (old.isJudged() && !renaming.names().isEmpty()) {
-                Sources renamed = renaming.appliedTo(old.sources);
-                // No test of the texts reads a result.
-                CheckedModel unchecked = new CheckedModel(renamed, old.result);
-                if (onlyRenames(old, unchecked)) {
-                    return further.check(unchecked.parsed)
-                            .thenApply(result -> Optional.of(new CheckedModel(renamed, result))
-                                    .filter(CheckedModel::isJudged)
-                                    .map(model -> new RenamedOldModel(model, renaming.descriptions())));
-                }
-            }
+            // No test of the texts reads a result.
+            return renaming.names().isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new CheckedModel(renaming.appliedTo(old.sources), old.result))
+                            .filter(renamed -> onlyRenames(old, renamed))
+                            .map(renamed -> new RenamedOldModel(renamed, renaming.descriptions()));
         } catch (ModelException _) {
             // A word that was taken for a name has another meaning too. The names then have to match.
+            return Optional.empty();
         }
-        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Is empty if a check is without a verdict. The new result mostly comes from the store, whose keys have no names. */
+    CompletableFuture<Optional<RenamedOldModel>> checked(FurtherChecks further) {
+        return !model.isJudged()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : further.check(model.parsed)
+                        .thenApply(result -> Optional.of(new CheckedModel(model.sources, result))
+                                .filter(CheckedModel::isJudged)
+                                .map(judged -> new RenamedOldModel(judged, renames)));
+    }
+
+    /** Returns the renames and the further edits that lead to a revision. */
+    Edits editsTo(CheckedModel revised) {
+        return Edits.between(model.text, revised.text).after(renames);
     }
 
     private static boolean onlyRenames(CheckedModel old, CheckedModel renamed) {

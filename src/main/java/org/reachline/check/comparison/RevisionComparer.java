@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -140,11 +141,19 @@ public final class RevisionComparer {
 
     private CompletableFuture<RevisionComparison> with(CheckedModel old, List<String> accept, FurtherChecks further) {
         Difference byName = Difference.between(old, revised, List.of());
-        if (byName.same
+        Optional<RenamedOldModel> guess = RenamedOldModel.find(old, revised);
+        if (guess.isEmpty()
+                || byName.same
                 || (before.containsAll(now) && byName.weakenings.losses().isEmpty())) {
-            return with(old, byName, accept, further);
+            return with(
+                    old,
+                    guess.map(renamed -> byName.toldAs(renamed.editsTo(revised)))
+                            .orElse(byName),
+                    accept,
+                    further);
         }
-        return RenamedOldModel.find(old, revised, further)
+        return guess.get()
+                .checked(further)
                 .thenCompose(found -> found.map(renamed -> new RevisionComparer(revised, renamed.model().result)
                                 .with(
                                         renamed.model(),
@@ -160,6 +169,13 @@ public final class RevisionComparer {
             Edits edits = Edits.between(old.text, revised.text);
             boolean same = SameModel.test(old, revised);
             return new Difference(edits.after(renames), same, new Weakenings(old, revised, edits, same));
+        }
+
+        /** Takes another account of the edits, if that is shorter. */
+        Difference toldAs(Edits others) {
+            return others.descriptions().size() < edits.descriptions().size()
+                    ? new Difference(others, same, weakenings)
+                    : this;
         }
     }
 

@@ -102,9 +102,10 @@ final class WaitObserver {
             List<Integer> triggers = steps.transitions().get(index);
             transitions.add(marking(index, 0, List.of(triggers)));
             transitions.add(marking(index, 1, List.of(triggers)));
-            if (response instanceof StateFormula.Fires(List<List<Integer>> responses)
-                    && !Set.copyOf(responses.get(index)).equals(Set.copyOf(triggers))) {
-                transitions.add(marking(index, ANSWERED_AT_ONCE, List.of(triggers, responses.get(index))));
+            if (response instanceof StateFormula.Fires(List<List<Integer>> responses)) {
+                boolean isCycle = Set.copyOf(responses.get(index)).equals(Set.copyOf(triggers));
+                transitions.add(marking(
+                        index, ANSWERED_AT_ONCE, List.of(triggers, isCycle ? List.of() : responses.get(index))));
             }
         } else {
             transitions.add(marking(index, 1, List.of()));

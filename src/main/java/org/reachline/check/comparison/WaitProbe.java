@@ -12,10 +12,10 @@ import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Configuration;
 import org.reachline.model.Fairness;
-import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
+import org.reachline.model.Transition;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.platform.memory.JobBudget;
 
@@ -23,7 +23,7 @@ import org.reachline.platform.memory.JobBudget;
  * A variant of a model that tells whether the wait of a local {@code leads to} can meet some open switches. Immutable.
  *
  * <p>Each of those switches gets an optional twin with the same guard, which keeps the whole marking and leads to a <i>sink</i>: a copy of
- * its source without transitions. The twin carries a wait over, and no response comes in the sink. So a property that holds in the model
+ * its source in which nothing can fire. The twin carries a wait over, and no response comes in the sink. So a property that holds in the model
  * fails in the variant exactly if the switch is open in a state in which it waits. The model's own states and steps stay as they are.
  */
 final class WaitProbe {
@@ -55,32 +55,26 @@ final class WaitProbe {
     private void addSink(Switch change) {
         Configuration source = nets.get(change.source());
         String name = "at " + change.name();
-        JobBudget.spend(source.places().size());
+        JobBudget.spend(source.places().size() + source.transitions().size());
         List<Switch.KeptPlace> all = IntStream.range(0, source.places().size())
                 .mapToObj(place -> new Switch.KeptPlace(place, place, false))
                 .toList();
         switches.add(new Switch(
                 name, change.source(), nets.size(), change.guard(), all, false, false, false, change.location()));
         sources.add(change.source());
-        nets.add(new Configuration(
-                name,
-                source.places(),
-                List.of(),
-                List.of(),
-                withoutTransitions(source.instances()),
-                change.location()));
-    }
-
-    private static List<Instance> withoutTransitions(List<Instance> instances) {
-        return instances.stream()
-                .map(one -> new Instance(
-                        one.path(),
-                        one.module(),
-                        one.places(),
-                        List.of(),
-                        withoutTransitions(one.children()),
+        // A kept instance must have the same transitions on both sides of a switch, so they stay.
+        List<Transition> barred = source.transitions().stream()
+                .map(one -> new Transition(
+                        one.name(),
+                        one.takes(),
+                        one.puts(),
+                        List.of(Transition.Test.NEVER),
+                        one.triggers(),
+                        one.needsAllTriggers(),
+                        one.anytime(),
                         one.location()))
                 .toList();
+        nets.add(new Configuration(name, source.places(), barred, List.of(), source.instances(), change.location()));
     }
 
     /** Returns the variant, which asks nothing of itself. */

@@ -29,6 +29,7 @@ final class Weakenings {
     private final CheckedModel old;
     private final CheckedModel revised;
     private final Set<String> edited;
+    private final NewAssumptions assumptions;
     private final List<Loss> losses = new ArrayList<>();
 
     private final Set<Finding> unasked = new HashSet<>();
@@ -37,6 +38,7 @@ final class Weakenings {
     Weakenings(CheckedModel old, CheckedModel revised, Edits edits, boolean sameModel) {
         this.old = old;
         this.revised = revised;
+        assumptions = new NewAssumptions(old.outline(), revised.outline());
         ModuleDemands modules = old.text.demands();
         // In another unit the same numbers are other times.
         edited = hasOtherUnit() ? modules.names() : Set.copyOf(edits.modules());
@@ -78,11 +80,14 @@ final class Weakenings {
         // The old model's rules also bind the configurations that it did not have.
         for (String name : revised.names()) {
             compare(
-                    Obligations.builtIn(old.parsed.findingRules(), name).toList(),
+                    Obligations.builtIn(old.parsed.findingRules(), name)
+                            .filter(rule ->
+                                    rule.kind() == Kind.DENIED || !assumptions.comesWithItsMode(rule.name(), name))
+                            .toList(),
                     new ObligationSet(Obligations.builtIn(revised.parsed.findingRules(), name)),
                     told);
         }
-        new NewAssumptions(old.outline(), revised.outline()).losses().forEach(losses::add);
+        assumptions.losses().forEach(losses::add);
     }
 
     private void compare(List<Obligation> before, ObligationSet after, Set<String> told) {
@@ -119,6 +124,7 @@ final class Weakenings {
             if (binds
                     && !isHeldToItsOwn
                     && !oldGaps.contains(identity(gap))
+                    && (lacked.kind() == Kind.INVARIANT || !assumptions.comesWithItsMode(lacked.name(), gap.where()))
                     && (lacked.kind() == Kind.PROPERTY || !lackedProperties.contains(site))) {
                 if (lacked.kind() == Kind.PROPERTY) {
                     lackedProperties.add(site);

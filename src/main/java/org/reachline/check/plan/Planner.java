@@ -2,7 +2,6 @@ package org.reachline.check.plan;
 
 import com.google.common.base.Suppliers;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +67,7 @@ public final class Planner implements AutoCloseable {
     private final WholeGraphs wholeGraphs;
     private final TaskAnswerer answerer;
     private final TaskHistory history;
-    private final UndecidedOldModels oldModels;
+
     private final Deciders deciders;
     private final Executor planners = ThreadPools.growing("plan-", STACK_BYTES);
 
@@ -98,11 +97,6 @@ public final class Planner implements AutoCloseable {
                 leastKeptMillis,
                 planners);
         history = new TaskHistory(store);
-        oldModels = new UndecidedOldModels(store, memory.limitBytes(), planners, InstantSource.system());
-    }
-
-    public UndecidedOldModels oldModels() {
-        return oldModels;
     }
 
     public Deciders deciders() {

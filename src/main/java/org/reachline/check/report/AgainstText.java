@@ -18,6 +18,14 @@ public final class AgainstText {
 
     private AgainstText() {}
 
+    /** Says why {@code --new-only} cannot pass a result with verdicts, if that was compared with nothing. */
+    public static Optional<String> lackOfOldModel(Result result) {
+        return result.against() == null && result.status().hasVerdicts()
+                ? Optional.of(
+                        "--new-only needs a job that was submitted with --against, and this one was compared with nothing")
+                : Optional.empty();
+    }
+
     /** Returns a line for the summary of many results, unless this one has nothing new at all. */
     public static Optional<String> news(Result result) {
         return Optional.ofNullable(result.against())

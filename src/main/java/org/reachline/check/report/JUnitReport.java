@@ -44,6 +44,7 @@ import org.reachline.semantics.warning.Warning;
  * or property without a verdict an error. An instance is the suite of one model, and immutable.
  */
 public final class JUnitReport {
+    private static final String NEW_FINDINGS = "new findings";
     private static final String WHOLE_MODEL = "model";
     private static final int TOLD_IN_A_CASE = 20;
 
@@ -168,6 +169,11 @@ public final class JUnitReport {
             List<String> output = new ArrayList<>(AgainstText.details(against));
             output.addAll(suite.output());
             suite = new Suite(suite.name(), suite.seconds(), cases, output);
+        } else if (newOnly) {
+            List<Case> cases = new ArrayList<>(suite.cases());
+            AgainstText.lackOfOldModel(result)
+                    .ifPresent(cause -> cases.addFirst(new Case(NEW_FINDINGS, Mark.ERROR, cause, cause)));
+            suite = new Suite(suite.name(), suite.seconds(), cases, suite.output());
         }
         List<String> output = Streams.concat(
                         Stream.ofNullable(link).map(address -> "Job " + result.job() + ": " + address),
@@ -252,7 +258,7 @@ public final class JUnitReport {
             case NEW -> Mark.FAILURE;
             case UNSURE -> Mark.ERROR;
         };
-        return new Case("new findings", mark, AgainstText.verdict(against, result.status()), detail);
+        return new Case(NEW_FINDINGS, mark, AgainstText.verdict(against, result.status()), detail);
     }
 
     private static Stream<Case> failedCount(Result.Judged result) {

@@ -20,7 +20,6 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.Undecided;
 import org.reachline.check.comparison.RevisionComparer;
-import org.reachline.check.plan.UndecidedOldModels;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.local.LocalChecker;
@@ -149,12 +148,9 @@ final class LocalChecks implements Checks {
 
     private CompletableFuture<Result> checkOld() {
         Sources model = requireNonNull(old);
-        UndecidedOldModels.Plan plan =
-                checker.oldModels().plan(() -> model, options.withoutFailFast()).join();
-        return new Check("old", () -> model, plan.options(), null)
+        return new Check("old", () -> model, options.withoutFailFast(), null)
                 .start()
-                .result()
-                .thenCompose(plan.finish());
+                .result();
     }
 
     private static boolean deservesMoreRoom(Result result, OpenModels.Seat seat) {

@@ -14,11 +14,14 @@ public final class ExitCode {
 
     private ExitCode() {}
 
-    /** Counts only the findings that the old model lacks, if the result was compared with one. */
+    /** Counts only the findings that the old model lacks. A result that was compared with none vouches for nothing. */
     public static int ofNewFindings(Result result) {
         RevisionComparison against = result.against();
-        if (against == null || of(result) > FOUND) {
+        if (of(result) > FOUND) {
             return of(result);
+        }
+        if (against == null) {
+            return of(result) == CLEAN ? NO_VERDICT : FOUND;
         }
         return switch (against.verdict(result.status())) {
             case NOTHING_NEW -> VerdictText.lacksWantedCounts(result) ? NO_VERDICT : CLEAN;

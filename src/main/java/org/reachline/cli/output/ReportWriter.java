@@ -104,7 +104,12 @@ record ReportWriter(
                 ExitCode.of(result),
                 newOnly ? ExitCode.ofNewFindings(result) : ExitCode.of(result),
                 isError ? Optional.empty() : text,
-                isError ? text : Optional.empty(),
+                isError
+                        ? text
+                        : AgainstText.lackOfOldModel(result)
+                                .filter(_ -> newOnly)
+                                .map(cause ->
+                                        spool.keep(Printable.line("reachline: " + result.model() + ": " + cause))),
                 json ? Optional.empty() : AgainstText.news(result).map(spool::keep),
                 suite,
                 traces ? Optional.of(TraceFolder.tracesOf(result, sweep, spool)) : Optional.empty(),

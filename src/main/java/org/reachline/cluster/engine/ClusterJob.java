@@ -116,11 +116,12 @@ final class ClusterJob {
     }
 
     private CompletableFuture<Result> checkOld() {
-        Supplier<Sources> old = Suppliers.memoize(() -> OldModel.of(sources.get()));
-        return runner.oldModels()
-                .plan(old, spec.options().withoutFailFast())
-                .thenCompose(plan -> check(() -> read(old.get()), Duration.ZERO, spent, plan.options(), VerdictLog.NONE)
-                        .thenCompose(plan.finish()));
+        return check(
+                () -> read(OldModel.of(sources.get())),
+                Duration.ZERO,
+                spent,
+                spec.options().withoutFailFast(),
+                VerdictLog.NONE);
     }
 
     private CompletableFuture<Result> checkFurther(Supplier<ParsedModel> model, CheckOptions options) {

@@ -26,7 +26,6 @@ import org.reachline.check.plan.AssembledRun;
 import org.reachline.check.plan.PlannedRace;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.RunRequest;
-import org.reachline.check.plan.UndecidedOldModels;
 import org.reachline.cluster.JobCost;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -246,10 +245,6 @@ public final class ClusterRunner implements TaskRunner {
     @Override
     public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
         return planner.trace(task, sightings, allowance);
-    }
-
-    UndecidedOldModels oldModels() {
-        return planner.oldModels();
     }
 
     @Override

@@ -22,7 +22,6 @@ import org.reachline.check.deciding.Deciders;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
-import org.reachline.check.plan.UndecidedOldModels;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.cluster.engine.ClusterRunner;
 import org.reachline.decide.Decider;
@@ -131,10 +130,6 @@ public final class LocalChecker implements AutoCloseable {
             openMore();
         });
         return check;
-    }
-
-    public UndecidedOldModels oldModels() {
-        return planner.oldModels();
     }
 
     /** Cancels the jobs that have not ended, and waits until the results of the others are stored. */

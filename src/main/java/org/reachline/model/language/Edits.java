@@ -41,6 +41,10 @@ public record Edits(List<String> modules, List<String> descriptions) {
     private static final String KEEP = " keep ";
     private static final String BY_CLOCK = " restarting changed clocks";
     private static final Pattern BOUNDS = Pattern.compile(" (after|within) ");
+    /** One of the switches that a statement stands for, with its ends if they follow. */
+    private static final Pattern ONE_OF_SWITCHES =
+            Pattern.compile("(?<array>switch [^\\s\\[]++)\\[\\S*](?:(?<urgency> \\(urgent\\))? : \\S++ -> \\S++)?");
+
     private static final int LONGEST_DESCRIPTION = 400;
 
     public static Edits between(Definitions before, Definitions after) {
@@ -112,8 +116,20 @@ public record Edits(List<String> modules, List<String> descriptions) {
         Multimaps.asMap(inArrays)
                 .forEach((edit, names) -> lines.add(names.getFirst()
                         + (names.size() == 1 ? "" : " and " + (names.size() - 1) + " more") + ": " + edit.getValue()));
-        lines.addAll(changes(before.outside(), renames, after.outside()));
+        lines.addAll(eachSwitchOnce(changes(before.outside(), renames, after.outside())));
         return new Edits(List.copyOf(modules), shortened(lines, mostDescriptions));
+    }
+
+    /** One statement may make a switch for each pair of modes. An edit that they share is told under the first. */
+    private static List<String> eachSwitchOnce(List<String> changes) {
+        return Multimaps.asMap(Multimaps.index(
+                        changes, change -> ONE_OF_SWITCHES.matcher(change).replaceAll("${array}${urgency}")))
+                .values()
+                .stream()
+                .map(alike -> alike.size() == 1
+                        ? alike.getFirst()
+                        : alike.getFirst().replaceFirst("switch \\S*]", "$0 and " + (alike.size() - 1) + " more"))
+                .toList();
     }
 
     /** Returns the stories of a module that was made from function blocks. Its statements would tell the user nothing. */

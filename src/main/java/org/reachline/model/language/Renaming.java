@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.ImmutableTable;
@@ -15,6 +16,7 @@ import com.google.common.collect.Streams;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.text.Definition;
 import org.reachline.model.language.text.Definitions;
@@ -80,7 +83,41 @@ public record Renaming(Map<String, String> names) {
                 }
             }
         }
+        forgetCrossedModes(names, oldText, revisedText);
         return new Renaming(names);
+    }
+
+    /**
+     * Of two modes that differ only in a requirement, each looks like the other once that is moved. So a pair is dropped if a switch or
+     * {@code initial} has the partner of another mode in its place.
+     */
+    private static void forgetCrossedModes(BiMap<String, String> names, Definitions oldText, Definitions revisedText) {
+        if (names.isEmpty()) {
+            return;
+        }
+        Map<String, String> later = revisedText.outside().statements().apply(ImmutableTable.of());
+        Set<String> crossed = new HashSet<>();
+        oldText.outside().statements().apply(ImmutableTable.of()).forEach((start, rest) -> {
+            if (start.equals("initial") || start.startsWith("switch ")) {
+                Streams.forEachPair(
+                        endsIn(rest),
+                        endsIn(later.getOrDefault(replaceWords(start, word -> names.getOrDefault(word, word)), "")),
+                        (was, is) -> {
+                            if (names.containsKey(was) && names.containsValue(is) && !is.equals(names.get(was))) {
+                                crossed.add(was);
+                            }
+                        });
+            }
+        });
+        names.keySet().removeAll(crossed);
+    }
+
+    private static Stream<String> endsIn(String statement) {
+        return Splitter.on(" -> ")
+                .splitToStream(statement
+                        .replaceFirst("^.*? : ", "")
+                        .replaceFirst(" (when|keep) .*", "")
+                        .strip());
     }
 
     /** Returns a model's files with the new names. */

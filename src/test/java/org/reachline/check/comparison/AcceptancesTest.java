@@ -103,6 +103,47 @@ final class AcceptancesTest extends WithGate {
         assertThat(verdict(old, coarser.replace("20s", "30s"), "unit")).isEqualTo(Verdict.UNSURE);
     }
 
+    @Test
+    void aModeThatIsGoneCoversNoLossInAnother() {
+        String old = """
+                module Tank { place low = 1, high, spilled  output condition safe = not spilled
+                  transition fill : low[1, 1] -> high  transition drain : high[1, 1] -> low }
+                configuration Day { instance tank : Tank }  configuration Night { instance tank : Tank }
+                switch dusk : Day -> Night  initial Day  property dry : AG tank.safe
+                """;
+        String revised = old.replace("configuration Night { instance tank : Tank }", "")
+                .replace("switch dusk : Day -> Night", "")
+                .replace("not spilled", "not spilled or low");
+
+        assertThat(gate.compare(old, revised, "Night").against().weakened())
+                .containsExactly("output tank.safe, which property dry reads, is changed or gone in Day");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            within 20s           | within 20s           | NOTHING_NEW
+            within 20s           | within 40s           | UNSURE
+            after 4s             | after 4s             | NOTHING_NEW
+            after 4s             | after 2s             | UNSURE
+            within most + 2s     | within most + 2s     | NOTHING_NEW
+            within most + SLACK  | within most + 4s     | UNSURE
+            within count * SLACK | within count * SLACK | NOTHING_NEW
+            within count * SLACK | within count * 4s    | UNSURE
+            """)
+    void theBoundsOfAModuleAreComparedAsTimesInAnotherUnit(String before, String after, Verdict expected) {
+        String line = """
+                unit %s  constant SLACK = 2s
+                module Lamp { place lit = 1  transition blink : lit[4s, 4s] -> lit }
+                module Spare(most, count) { place lit = 1  transition blink : lit[4s, 4s] -> lit  property takt : blink leads to blink %s }
+                configuration A { instance lamp : Lamp }
+                """;
+
+        assertThat(verdict(line.formatted("1s", before), line.formatted("2s", after), "unit"))
+                .isEqualTo(expected);
+        assertThat(verdict(line.formatted("2s", before), line.formatted("1s", after), "unit"))
+                .isEqualTo(expected);
+    }
+
     private Verdict verdict(String old, String revised, String... accepted) {
         Result result = gate.compare(old, revised, accepted);
         return result.against().verdict(result.status());

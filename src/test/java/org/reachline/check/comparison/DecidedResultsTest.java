@@ -2,6 +2,7 @@ package org.reachline.check.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.reachline.check.RevisionComparison;
 import org.reachline.check.RevisionComparison.Verdict;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.semantics.warning.Warning;
 import org.reachline.testing.Models;
 
 /** The gate takes results without counts, and is unsure wherever one of them leaves a fact open that it needs. */
@@ -65,6 +67,71 @@ final class DecidedResultsTest extends WithGate {
     }
 
     /** The revision's result and those of all further checks are decided ones. */
+
+    /** A count that meets its time limit while it judges is complete, with the verdicts of proofs. */
+    @Test
+    void aProofInACompleteResultHasMeasuredNothing() {
+        Result proved = withoutTimes((Result.Complete) gate.check(SLOWER));
+
+        RevisionComparison against = RevisionComparer.add(
+                        proved,
+                        gate.check(OLD),
+                        Models.sources(SLOWER).withAgainst(Models.sources(OLD)),
+                        CheckOptions.DEFAULT,
+                        gate::check,
+                        Runnable::run)
+                .join()
+                .against();
+
+        assertThat(against.grown()).isEmpty();
+        assertThat(against.weakened()).isEmpty();
+        assertThat(new ListedWarnings(proved, Warning.Kind.ZERO_TIME_CYCLE, false).about(null, "A"))
+                .isEmpty();
+    }
+
+    @Test
+    void aShortestTimeThatTheVerdictsLackIsCounted() {
+        String old = OLD.replace("idle -> idle when worn", "idle -> idle")
+                .replace("property grips : trying leads to idle", "");
+        String revised = old.replace("trying[1, 2]", "trying[1, 3]");
+
+        Result result = RevisionComparer.add(
+                        gate.check(revised),
+                        gate.check(old),
+                        Models.sources(revised).withAgainst(Models.sources(old)),
+                        CheckOptions.DEFAULT.withVerdictsOnly(true),
+                        (model, options) -> gate.check(model, options.withVerdictsOnly(false))
+                                .thenApply(counted ->
+                                        options.verdictsOnly() ? withoutTimes((Result.Complete) counted) : counted),
+                        Runnable::run)
+                .join();
+
+        assertThat(result.against().weakened()).isEmpty();
+    }
+
+    private static Result withoutTimes(Result.Complete whole) {
+        return whole.with(
+                whole.properties().stream().map(one -> proved(one, null, null)).toList(), List.of(), null);
+    }
+
+    private static PropertyResult proved(PropertyResult one, @Nullable BigInteger most, @Nullable BigInteger least) {
+        return new PropertyResult(
+                one.name(),
+                one.holds(),
+                null,
+                null,
+                null,
+                one.configuration(),
+                null,
+                null,
+                null,
+                List.of(),
+                most,
+                least,
+                "a test",
+                null);
+    }
+
     private RevisionComparison compare(String revised, @Nullable Boolean entersB, List<String> unjudged) {
         return RevisionComparer.add(
                         decided(gate.check(revised), entersB, unjudged),
@@ -94,21 +161,7 @@ final class DecidedResultsTest extends WithGate {
                         row.reuse()))
                 .toList();
         List<PropertyResult> bounded = whole.properties().stream()
-                .map(one -> new PropertyResult(
-                        one.name(),
-                        one.holds(),
-                        null,
-                        null,
-                        null,
-                        one.configuration(),
-                        null,
-                        null,
-                        null,
-                        List.of(),
-                        one.value(),
-                        one.least(),
-                        "a test",
-                        null))
+                .map(one -> proved(one, one.value(), one.least()))
                 .toList();
         return new Result.Decided(
                 "model",

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
 import org.reachline.check.RevisionComparison;
 
 /** An old property may not come to hold for nothing, or only on the paths that {@code fair} and {@code rare} leave. */
@@ -76,5 +79,21 @@ final class PropertyEasingsTest extends WithGate {
         gate.assertChecksLess(old, old.replace("trying[1, 2]", "trying[1, 3]"));
         gate.assertChecksLess(old, retrying, "property grips newly needs 'fair' or 'rare'" + where);
         gate.assertChecksLess(retrying, retrying.replace("trying[1, 2]", "trying[1, 3]"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"#local", "#top"})
+    void aNamedConditionHidesNoTrigger(String site) {
+        String old = LINE.replace(site, "property grips : AG calm")
+                + "condition calm = gripper.trying implies not gripper.idle";
+        String starved = old.replace("stock = parts", "stock");
+
+        assertThat(gate.compare(old, starved).against().weakened())
+                .singleElement()
+                .asString()
+                .startsWith("property grips is newly vacuous");
+        assertThat(Findings.of(gate.check(starved + " deny vacuous_property")))
+                .extracting(Finding::rule)
+                .containsOnly("vacuous_property");
     }
 }

@@ -110,4 +110,49 @@ final class RenamesBesideEditsTest extends WithGate {
                         .weakened())
                 .containsExactly("property rests is changed in Day");
     }
+
+    @Test
+    void anInvariantThatMovesBetweenTwoRenamedModesIsNoEditOfTheSwitches() {
+        String line = """
+                module Lamp { place lit = 1, hot  transition blink : lit[1, 1] -> lit }
+                configuration %1$s { instance lamp : Lamp  %3$s }  configuration %2$s { instance lamp : Lamp  %4$s }
+                switch dusk : %1$s -> %2$s  switch dawn : %2$s -> %1$s when lamp.lit  initial %1$s
+                """;
+        String rule = "invariant cool : not lamp.hot";
+
+        RevisionComparison against = gate.compare(
+                        line.formatted("Day", "Night", rule, ""), line.formatted("Early", "Late", "", rule), "initial")
+                .against();
+
+        assertThat(against.edits()).noneMatch(edit -> edit.startsWith("renamed"));
+        assertThat(against.weakened()).isNotEmpty();
+    }
+
+    @Test
+    void aRenamedInstanceAloneIsToldAsARename() {
+        String line = """
+                module Lamp { place lit = 1  transition blink : lit[1, 1] -> lit }
+                configuration Day { instance lamp : Lamp }
+                """;
+
+        assertThat(gate.compare(line, line.replace("lamp", "beacon")).against().edits())
+                .containsExactly("renamed lamp to beacon");
+    }
+
+    @Test
+    void anEditToASwitchBetweenModesIsToldOnce() {
+        String line = """
+                mode Colour = White, Red, Blue
+                module Lamp { place lit = 1, hot  transition blink : lit[1, 1] -> lit }
+                configuration Booth[Colour] { instance lamp : Lamp }
+                switch change : any Colour -> any Colour when lamp.lit
+                """;
+
+        assertThat(gate.compare(line, line.replace("when lamp.lit", "when not lamp.hot"))
+                        .against()
+                        .edits())
+                .singleElement()
+                .asString()
+                .startsWith("changed switch change[Booth[White],Booth[Red]] and 5 more :");
+    }
 }

@@ -23,7 +23,7 @@ import org.reachline.testing.Models;
 final class RevisionGate implements AutoCloseable {
     private final LocalChecker checker;
     private final CheckOptions options;
-    private final Map<String, Result> results = new HashMap<>();
+    private final Map<Sources, Result> results = new HashMap<>();
 
     RevisionGate(Path folder) {
         this(folder, CheckOptions.DEFAULT);
@@ -39,9 +39,11 @@ final class RevisionGate implements AutoCloseable {
     }
 
     Result compare(String old, String revised, RevisionComparer.Checker further, String... accepted) {
-        Sources sources = Models.sources(revised)
-                .withAgainst(Models.sources(old))
-                .asking(Questions.NONE.accepting(List.of(accepted)));
+        return compare(Models.sources(old), Models.sources(revised), further, accepted);
+    }
+
+    Result compare(Sources old, Sources revised, RevisionComparer.Checker further, String... accepted) {
+        Sources sources = revised.withAgainst(old).asking(Questions.NONE.accepting(List.of(accepted)));
         return RevisionComparer.add(check(revised), check(old), sources, options, further, Runnable::run)
                 .join();
     }
@@ -68,10 +70,12 @@ final class RevisionGate implements AutoCloseable {
     }
 
     Result check(String text) {
+        return check(Models.sources(text));
+    }
+
+    Result check(Sources model) {
         return results.computeIfAbsent(
-                text,
-                _ -> check(() -> ModelReader.parse(Models.sources(text)), options)
-                        .join());
+                model, _ -> check(() -> ModelReader.parse(model), options).join());
     }
 
     CompletableFuture<Result> check(Supplier<ParsedModel> model, CheckOptions limits) {

@@ -18,8 +18,24 @@ public sealed interface Declaration {
     /** A name for a number. */
     record Constant(Name name, Operand value) implements Declaration {}
 
-    /** Waives a property or a kind of warning, in one configuration or else in all. The name may be a whole path. */
-    record Allow(Name name, @Nullable Name configuration) implements Declaration {}
+    /**
+     * Waives a property or a kind of warning, in one configuration or else in all. The name may be a whole path.
+     *
+     * @param where what is written after {@code in}, which may stand for several configurations
+     */
+    record Allow(
+            Name name,
+            @Nullable Name configuration,
+            @Nullable Name where) implements Declaration {
+        public Allow(Name name, @Nullable Name configuration) {
+            this(name, configuration, configuration);
+        }
+
+        /** Returns its line as it is written. */
+        public String text() {
+            return "allow " + name.text() + (where == null ? "" : " in " + where.text());
+        }
+    }
 
     /** Makes a kind of warning a finding. */
     record Deny(Name name) implements Declaration {}

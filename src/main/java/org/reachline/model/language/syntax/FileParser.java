@@ -169,7 +169,8 @@ public final class FileParser {
         Template<Name> where = names.indexed();
         return new Statement.Plain(
                 scope -> scope.configurations(where.in(scope)).stream()
-                        .<Declaration>map(configuration -> new Declaration.Allow(what.in(scope), configuration))
+                        .<Declaration>map(
+                                configuration -> new Declaration.Allow(what.in(scope), configuration, where.in(scope)))
                         .toList(),
                 true);
     }

@@ -2,7 +2,10 @@ package org.reachline.model.language.text;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
 import java.util.HashMap;
@@ -26,8 +29,13 @@ import org.reachline.model.language.syntax.Name;
  *
  * @param blocks the modules and configurations, by their keyword and name
  * @param outside the switches, settings, constants and properties
+ * @param allowLines the lines that allow something in a configuration, by those two names
  */
-public record Definitions(Map<Title, Definition> blocks, Definition outside, ModuleDemands demands) {
+public record Definitions(
+        Map<Title, Definition> blocks,
+        Definition outside,
+        ModuleDemands demands,
+        SetMultimap<List<String>, String> allowLines) {
     /** Modules and configurations have a namespace each. */
     public record Title(String keyword, String name) {}
 
@@ -81,7 +89,18 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                         List.of(),
                         renames -> outside(declarations, constants, inConfigurations, paths, renames, null),
                         renames -> outside(declarations, constants, inConfigurations, paths, renames, modelUnit)),
-                new ModuleDemands(Iterables.filter(declarations, Declaration.ModuleType.class), constants));
+                new ModuleDemands(Iterables.filter(declarations, Declaration.ModuleType.class), constants),
+                allowLines(declarations));
+    }
+
+    private static SetMultimap<List<String>, String> allowLines(List<Declaration> declarations) {
+        SetMultimap<List<String>, String> lines = HashMultimap.create();
+        for (Declaration.Allow allow : Iterables.filter(declarations, Declaration.Allow.class)) {
+            if (allow.configuration() != null) {
+                lines.put(List.of(allow.name().text(), allow.configuration().text()), allow.text());
+            }
+        }
+        return lines;
     }
 
     private static Map<String, String> outside(
@@ -111,8 +130,7 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                 case Declaration.Setting(Name keyword, Name value) -> outside.put(keyword.text(), " " + value.text());
                 case Declaration.Constant constant ->
                     outside.put("constant " + constant.name().text(), " = " + text.quantity(constant.value()));
-                case Declaration.Allow(Name name, Name where) ->
-                    outside.put("allow " + name.text() + (where == null ? "" : " in " + where.text()), "");
+                case Declaration.Allow allow -> outside.put(allow.text(), "");
                 case Declaration.Deny(Name name) -> outside.put("deny " + name.text(), "");
                 case Declaration.Property property ->
                     outside.put("property " + property.name().text(), " : " + text.property(property));
@@ -149,7 +167,8 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
         return new Definitions(
                 Map.of(title, new Definition(List.of(), _ -> statements)),
                 Definition.ABSENT,
-                new ModuleDemands(List.of(), new Constants()));
+                new ModuleDemands(List.of(), new Constants()),
+                ImmutableSetMultimap.of());
     }
 
     private static Definition block(

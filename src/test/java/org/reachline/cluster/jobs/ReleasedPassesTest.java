@@ -71,7 +71,7 @@ class ReleasedPassesTest {
         }
     }
 
-    /** The exit codes are those of {@code --new-only}, as if only some rules had been mended since. */
+    /** The exit codes are those of {@code --new-only}, as if only some rules had been mended since. It passes no job without a comparison. */
     @ParameterizedTest
     @CsvSource({"0, 0, 0, 0", "1, 0, 3, 0", "0, 1, 0, 3", "1, 1, 3, 3"})
     void aMendedReaderOrComparisonLeavesTheOtherPassesStanding(
@@ -87,9 +87,9 @@ class ReleasedPassesTest {
                             .map(model -> asJudgedBy(then, ledger, job(ledger, model))))
                     .extracting(ExitCode::of, ExitCode::ofNewFindings)
                     .containsExactly(
-                            tuple(0, 0),
+                            tuple(0, ExitCode.NO_VERDICT),
                             tuple(1, 1),
-                            tuple(ofNet, ofNet),
+                            tuple(ofNet, ExitCode.NO_VERDICT),
                             tuple(0, ofComparison),
                             tuple(1, ofComparison));
         }

@@ -2,7 +2,6 @@ package org.reachline.property;
 
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.State;
@@ -16,7 +15,7 @@ public final class ListedFuture {
     private final State start;
     private final InterpretedSets sets;
     private final AtomicInteger lastSet = new AtomicInteger();
-    private final Map<ClaimScope, FormulaSets> byScope = new IdentityHashMap<>();
+    private final IdentityHashMap<ClaimScope, FormulaSets> byScope = new IdentityHashMap<>();
 
     /** Throws {@link org.reachline.platform.failure.NoVerdictException} if the states are too many for the budget. */
     public ListedFuture(Interpreter interpreter, State start, SearchBudget budget) {

@@ -1,12 +1,18 @@
 package org.reachline.explore.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +39,10 @@ import org.slf4j.LoggerFactory;
  * task is started again. Thread-safe.
  */
 public final class LocalExplorer implements AutoCloseable {
+    /** The methods that say in which form states are held. */
+    private static final Set<CheckOptions.Method> FORCING =
+            EnumSet.of(CheckOptions.Method.WORDS, CheckOptions.Method.ZONES, CheckOptions.Method.DIAGRAMS);
+
     /** This machine, as a member of a group. */
     public static final Peer SELF = NoLinks.SELF;
 
@@ -82,7 +92,8 @@ public final class LocalExplorer implements AutoCloseable {
             throw new NoVerdictException(NoVerdictException.Reason.CANCELLED, "cancelled");
         }
         Workplace place = workplace();
-        LocalRunLocks.Held held = place.locks().holdRunOf(task);
+        LocalRunLocks.Held held =
+                place.locks().holdRunOf(runKey(task, given.options().method()));
         String run = held.run();
         lastAttempt = Math.max(lastAttempt + 1, System.currentTimeMillis());
         Assignment assignment =
@@ -101,8 +112,15 @@ public final class LocalExplorer implements AutoCloseable {
     /** Deletes the files that a suspended exploration of this task has left. */
     public synchronized void discard(byte[] task) {
         if (workplace != null && !closed) {
-            workplace.release(workplace.locks().holdRunOf(task), false);
+            for (CheckOptions.Method method : Sets.union(Set.of(CheckOptions.Method.EXPLORE), FORCING)) {
+                workplace.release(workplace.locks().holdRunOf(runKey(task, method)), false);
+            }
         }
+    }
+
+    /** A checkpoint holds its states in one form, so a check that asks for another must not resume it. */
+    private static byte[] runKey(byte[] task, CheckOptions.Method method) {
+        return FORCING.contains(method) ? Bytes.concat(task, method.name().getBytes(US_ASCII)) : task;
     }
 
     /** Leaves out of the work the states that an earlier check explored. */

@@ -162,6 +162,20 @@ class LocalExplorerTest {
     }
 
     @Test
+    void aCheckThatAsksForAnotherFormOfStatesLeavesTheCheckpointToOneThatDoesNot() {
+        byte[] task = Grids.grid(6, 14);
+        stopAfterACheckpoint(task);
+        CheckOptions diagrams = new CheckOptions(true, CheckOptions.Method.DIAGRAMS, 0, Long.MAX_VALUE, false, 5_000);
+        try (LocalExplorer second = explorer(memory)) {
+            Outcome forced = second.start(task, diagrams, 2).outcome().join();
+            Grids.assertExplored(forced, 6, 14);
+            assertThat(forced.work().resumedStates()).isZero();
+            assertThat(second.start(task, OPTIONS, 2).outcome().join().work().resumedStates())
+                    .isPositive();
+        }
+    }
+
+    @Test
     void aCheckpointIsNotResumedFromSoundFilesThatHoldOtherStates() throws IOException {
         byte[] task = Grids.grid(6, 14);
         stopAfterACheckpoint(task);

@@ -49,6 +49,22 @@ class ClockSetKindTest {
         assertThat(ClockSetKind.hasLongTimers(new Nets(Task.of(line)))).isEqualTo(hasLongTimers);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+     instance a : Move(3000, 3000)                                | ZONES
+     instance a : Move(3000, 3000)  instance b : Move(900, 2000)  | DIAGRAMS
+     """)
+    void aConfigurationWithOneClockDoesNotCostAScannedLineItsZones(String beyond, ClockSetKind kind) {
+        Model line = Models.parse("""
+      module Scan { place waiting = 1  transition turn : waiting[10, 10] -> waiting }
+      module Move(lo, hi) { place moving = 1, out  transition arrive : moving[lo, hi] -> out }
+      configuration Run { instance scan : Scan  instance a : Move(500, 4000)  instance b : Move(700, 3000) }
+      configuration Beyond { %s }
+      initial Run  switch stop : Run -> Beyond""".formatted(beyond));
+
+        assertThat(ClockSetKind.suiting(new Nets(Task.of(line)))).isEqualTo(kind);
+    }
+
     @Test
     void onlyAnExactLoopBesideLongTimersIsBlamed() {
         String blinking = "transition a : lit[100, inf] -> dark  transition b : dark[8, 8] -> lit";

@@ -36,7 +36,7 @@ public final class ScanCycle {
         this.period = period;
     }
 
-    /** Returns the shortest loop that has a token, if one with its period runs in each configuration with long timers. */
+    /** Returns the shortest loop that has a token, if one with its period runs in each configuration with long timers and several clocks. */
     public static ScanCycle of(Nets nets) {
         List<IndexedNet> all =
                 IntStream.range(0, nets.size()).mapToObj(nets::get).toList();
@@ -57,11 +57,19 @@ public final class ScanCycle {
             if (shortest != null) {
                 cycle.add(configuration, shortest, net);
                 pays |= hasLongTimer;
-            } else if (hasLongTimer) {
+            } else if (hasLongTimer && !hasOneClock(net)) {
                 return NONE;
             }
         }
         return pays ? cycle : NONE;
+    }
+
+    /** Such a configuration has few states whatever holds them. A task gets one for each exit that a wait is followed through. */
+    private static boolean hasOneClock(IndexedNet net) {
+        return IntStream.range(0, net.placeCount())
+                        .filter(place -> net.stop(place) > 0)
+                        .count()
+                == 1;
     }
 
     private static List<FreeLoop> runningLoopsOf(IndexedNet net) {

@@ -118,4 +118,13 @@ public final class Block {
     public boolean hasAlgorithms() {
         return kind == Kind.BASIC || kind == Kind.SIMPLE;
     }
+
+    /** Tells its variables where reactions copy them to. Call it once it is wired. */
+    void noteFlows() {
+        variables.forEach((key, variable) -> {
+            Optional.ofNullable(sources.get(key)).ifPresent(source -> source.flowsInto(variable));
+            Optional.ofNullable(sent.get(key)).ifPresent(variable::flowsInto);
+            Optional.ofNullable(peer).map(other -> other.outputs.get(key)).ifPresent(variable::flowsInto);
+        });
+    }
 }

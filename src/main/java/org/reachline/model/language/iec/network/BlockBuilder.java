@@ -190,7 +190,8 @@ final class BlockBuilder {
     }
 
     private Variable declare(Block block, XmlNode declaration, @Nullable XmlNode parameter) {
-        Variable variable = declarations.declare(block.pathOf(declaration.name()), declaration, parameter);
+        Variable variable =
+                declarations.declare(block.pathOf(declaration.name()), declaration, parameter, block.definition);
         spend(1 + variable.cells().size(), declaration);
         if (block.variables.put(declaration.key(), variable) != null) {
             throw declaration.error("the variable " + declaration.name() + " is declared twice");

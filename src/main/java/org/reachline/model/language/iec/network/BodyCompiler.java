@@ -59,11 +59,13 @@ final class BodyCompiler implements StNames {
         if (request == null || block.outputs.size() != 1) {
             throw block.definition.unsupported("the service block " + block.type);
         }
-        String text = "%s := %s(%s);"
-                .formatted(
-                        block.outputs.keySet().iterator().next(),
-                        BuiltInTypes.functionOf(block.type).orElseThrow(),
-                        String.join(", ", block.inputs.keySet()));
+        String function = BuiltInTypes.functionOf(block.type).orElseThrow();
+        Object[] inputs = block.inputs.keySet().toArray();
+        // FORTE's block differs from its function if the least value is above the greatest.
+        String value = function.equals("LIMIT") && inputs.length == 3
+                ? "SEL(%2$s <= %3$s, %3$s, MAX(%1$s, %2$s))".formatted(inputs)
+                : function + "(" + String.join(", ", block.inputs.keySet()) + ")";
+        String text = block.outputs.keySet().iterator().next() + " := " + value + ";";
         block.actions.put(
                 request,
                 List.of(new Ecc.Action(
@@ -178,12 +180,13 @@ final class BodyCompiler implements StNames {
 
     @Override
     public Optional<Variable> variable(String name) {
-        return member(name, own -> own.variables, adapter -> adapter.variables);
+        return member(name, own -> own.variables, adapter -> adapter.variables)
+                .filter(_ -> name.contains(".") || constant(name).isEmpty());
     }
 
     @Override
     public Optional<Variable> constant(String name) {
-        return declarations.namesIn(block.definition).constant(name);
+        return declarations.within(block.definition).constant(name);
     }
 
     @Override

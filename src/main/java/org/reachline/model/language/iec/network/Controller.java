@@ -43,6 +43,7 @@ public record Controller(String name, List<Block> blocks, ControllerInterface bo
         options.values(BlockOptions.Kind.RANGE).forEach(line -> applyRange(line, blocks, declarations, definition));
         Map<String, Variable> inputs = wiring.resolve(deployment.order());
         blocks.stream().filter(Block::hasAlgorithms).forEach(block -> new BodyCompiler(block, declarations).compile());
+        blocks.forEach(Block::noteFlows);
         return new Controller(
                 definition.name(),
                 blocks,

@@ -154,9 +154,9 @@ final class GenericTypes {
             } else if (common != null && CHOOSING.contains(function) && feedsGenericInput(block)) {
                 throw block.instance.unsupported("%s, whose result is now %s and now %s; give its inputs one type"
                         .formatted(block.path, common.name(), type.name()));
-            } else if (common == null || PinTypes.accepts(type, common)) {
+            } else if (common == null || type.accepts(common)) {
                 common = type;
-            } else if (!PinTypes.accepts(common, type)) {
+            } else if (!common.accepts(type)) {
                 throw block.instance.error("%s gets the types %s and %s, of which neither holds the other; convert one"
                         .formatted(block.path, common.name(), type.name()));
             }

@@ -3,7 +3,6 @@ package org.reachline.model.language.iec.network;
 import java.util.List;
 import org.reachline.model.language.iec.files.NameScope;
 import org.reachline.model.language.iec.files.XmlNode;
-import org.reachline.model.language.iec.st.DataType;
 import org.reachline.model.language.iec.st.Variable;
 
 /** Tells which pins 4diac lets a connection join. */
@@ -14,7 +13,7 @@ final class PinTypes {
         boolean bothTracked = source.type().isTracked() && destination.type().isTracked();
         if (bothTracked && source.bounds().size() != destination.bounds().size()) {
             throw line.error("only one of %s and %s is an array".formatted(source.name(), destination.name()));
-        } else if (bothTracked && !accepts(destination.type(), source.type())) {
+        } else if (bothTracked && !destination.type().accepts(source.type())) {
             throw line.error("%s is of type %s, and cannot take the %s of %s; put a conversion between them"
                     .formatted(
                             destination.name(),
@@ -22,14 +21,6 @@ final class PinTypes {
                             source.type().name(),
                             source.name()));
         }
-    }
-
-    static boolean accepts(DataType to, DataType from) {
-        if (to.equals(from)) return true;
-        if (to.name().endsWith("INT") != from.name().endsWith("INT")
-                || to.equals(DataType.TIME)
-                || from.equals(DataType.TIME)) return false;
-        return to.bits() > from.bits() && (to.signed() || !from.signed());
     }
 
     /** Copies of a type's file may differ, so its name is not enough. */

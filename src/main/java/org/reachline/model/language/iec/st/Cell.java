@@ -39,6 +39,8 @@ public final class Cell {
     public StValue initial = StValue.ZERO;
     public @Nullable Range range;
 
+    final ValueFlow flow = new ValueFlow();
+
     private final List<Cell> repetitions = new ArrayList<>();
 
     public Cell(String name, Kind kind, DataType type, Location location) {

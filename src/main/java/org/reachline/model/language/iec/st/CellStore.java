@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.concurrent.Interruption;
 
 /**
  * The variables during one reaction. It asks for a cell's earlier value only when that matters, so the reaction stands for all
@@ -13,6 +14,8 @@ import org.reachline.model.language.diagnostic.ModelException;
 public final class CellStore {
     /** So many deliveries, ECC transitions and turns of loops count as a reaction that never ends. */
     private static final int MOST_WORK = 20_000;
+
+    private static final StValue OTHER_SHAPE = new StValue.Untracked("an array that has passed a pin of type ANY");
 
     /** The earlier values that were looked at, in that order. */
     public final Map<Cell, StValue> reads = new LinkedHashMap<>();
@@ -67,20 +70,35 @@ public final class CellStore {
         writes.put(cell, held);
     }
 
-    /** Assigns a whole variable. What the source lacks is not tracked. */
+    /** Assigns a whole variable. An array takes the elements whose indices it has too, and keeps its others. */
     public void copy(Variable source, Variable target) {
-        for (int index = 0; index < target.cells().size(); index++) {
+        copy(source, this::get, target, target.location());
+    }
+
+    void copy(Variable source, Function<Cell, StValue> values, Variable target, Location location) {
+        Long first = target.firstIndex();
+        boolean sameShape = source.bounds().size() == target.bounds().size();
+        for (int offset = 0; offset < target.cells().size(); offset++) {
+            long position = 0;
+            if (first != null && sameShape) {
+                Cell.Range indices = source.bounds().getFirst();
+                if (first + offset < indices.least() || first + offset > indices.greatest()) {
+                    continue;
+                }
+                position = first + offset - indices.least();
+            }
             put(
-                    target.cells().get(index),
-                    index < source.cells().size()
-                            ? get(source.cells().get(index))
-                            : source.type().untracked(),
-                    target.location());
+                    target.cells().get(offset),
+                    source.cells().isEmpty()
+                            ? source.type().untracked()
+                            : sameShape ? values.apply(source.cells().get((int) position)) : OTHER_SHAPE,
+                    location);
         }
     }
 
     /** Counts one piece of work, and throws {@link RuntimeFault} once there has been too much. */
     public void spend(Location location) {
+        Interruption.poll();
         if (++work > MOST_WORK) {
             throw new RuntimeFault(RuntimeFault.Kind.ENDLESS_REACTION, "the reaction does not end", location);
         }

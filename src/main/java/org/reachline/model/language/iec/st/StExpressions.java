@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
@@ -36,9 +35,6 @@ public final class StExpressions {
     private final StNames names;
     private int operators;
 
-    /** Counts the divisions, indices and selections so far. An operand that has one may fail, so it is never skipped. */
-    private int risks;
-
     /**
      * A scalar that can be read or assigned, or else a whole array.
      *
@@ -50,7 +46,15 @@ public final class StExpressions {
             Function<CellStore, Optional<Cell>> cell,
             boolean isWholeArray,
             int bit,
-            boolean isConstant) {}
+            boolean isConstant) {
+        DataType type() {
+            return bit < 0 ? variable.type() : DataType.BOOL;
+        }
+
+        StValue valueOf(Cell part, CellStore store) {
+            return isConstant ? part.initial : store.get(part);
+        }
+    }
 
     public StExpressions(StLexer tokens, StNames names) {
         this.tokens = tokens;
@@ -76,15 +80,15 @@ public final class StExpressions {
             }
             StTerm occurs = new StTerm(DataType.BOOL, store -> store.get(event.get()), location);
             if (bracketed) {
-                condition = StOperators.binary("AND", occurs, bracketedGuard(), location);
+                condition = StArithmetic.binary("AND", occurs, bracketedGuard(), location);
             } else if (!namesFurtherEvent() && tokens.accept("&")) {
                 // 4diac takes all that follows for the guard, even an OR.
-                condition = StOperators.binary("AND", occurs, expression(), location);
+                condition = StArithmetic.binary("AND", occurs, truth(), location);
             } else {
                 condition = continued(occurs);
             }
         } else {
-            condition = bracketed ? bracketedGuard() : expression();
+            condition = bracketed ? bracketedGuard() : truth();
         }
         tokens.expectEnd();
         return condition;
@@ -104,7 +108,7 @@ public final class StExpressions {
 
     private StTerm bracketedGuard() {
         tokens.expect("[");
-        StTerm guard = tokens.at("]") ? StTerm.constant(DataType.BOOL, StValue.ONE, tokens.location()) : expression();
+        StTerm guard = tokens.at("]") ? StTerm.constant(DataType.BOOL, StValue.ONE, tokens.location()) : truth();
         tokens.expect("]");
         return guard;
     }
@@ -112,79 +116,74 @@ public final class StExpressions {
     private StTerm continued(StTerm first) {
         // The guard of an event is only looked at when that comes.
         Location location = tokens.location();
-        StTerm term = tokens.accept("AND", "&") ? StOperators.binary("AND", first, level(2), location) : first;
+        StOperand operand = StOperand.of(
+                tokens.accept("AND", "&")
+                        ? StArithmetic.binary("AND", first, level(2).assignedTo(DataType.BOOL), location)
+                        : first,
+                false);
         for (int level = LEVELS.size() - 1; level >= 0; level--) {
-            term = chain(term, level);
+            operand = chain(operand, level);
         }
-        return term;
+        return operand.assignedTo(DataType.BOOL);
     }
 
-    /** Reads the whole text as an initial value, and returns the type and value of each element. */
-    public List<StTerm> initialValue() {
-        List<StTerm> elements = elements();
+    /** Whether the text is a list, as the initial value of an array is. */
+    public boolean atList() {
+        return tokens.at("[");
+    }
+
+    /** Reads the whole text as an initial value: an expression, or a list such as {@code [1, 3(0), 2(4, 5)]}. */
+    public List<StOperand> initialValue() {
+        List<StOperand> elements = tokens.accept("[") ? elementsUpTo("]") : List.of(expression());
         tokens.expectEnd();
         return elements;
     }
 
-    /** Reads an expression, or a list such as {@code [1, 3(0)]}. */
-    List<StTerm> elements() {
-        if (!tokens.accept("[")) {
-            return List.of(expression());
-        }
-        List<StTerm> elements = new ArrayList<>();
+    private List<StOperand> elementsUpTo(String end) {
+        List<StOperand> elements = new ArrayList<>();
         do {
-            if (tokens.peek().matches("\\d{1,4}") && tokens.peek(1).equals("(")) {
-                elements.addAll(Collections.nCopies(Integer.parseInt(tokens.take()), unary()));
+            if (end.equals("]")
+                    && tokens.peek().matches("\\d{1,4}")
+                    && tokens.peek(1).equals("(")) {
+                int count = Integer.parseInt(tokens.take());
+                tokens.expect("(");
+                List<StOperand> repeated = elementsUpTo(")");
+                Limit.ELEMENTS.check((long) count * repeated.size(), tokens.location());
+                Collections.nCopies(count, repeated).forEach(elements::addAll);
             } else if (!tokens.at("]")) {
                 elements.add(expression());
             }
             Limit.ELEMENTS.check(elements.size(), tokens.location());
         } while (tokens.accept(","));
-        tokens.expect("]");
+        tokens.expect(end);
         return elements;
     }
 
-    StTerm expression() {
+    StOperand expression() {
         operators = 0;
         return level(0);
     }
 
-    private StTerm inner() {
+    StTerm truth() {
+        return expression().assignedTo(DataType.BOOL);
+    }
+
+    private StOperand inner() {
         return tokens.nested(() -> level(0));
     }
 
-    private StTerm level(int level) {
+    private StOperand level(int level) {
         return level == LEVELS.size() ? unary() : chain(level(level + 1), level);
     }
 
-    private StTerm chain(StTerm first, int level) {
-        StTerm term = first;
+    private StOperand chain(StOperand first, int level) {
+        StOperand operand = first;
         while (LEVELS.get(level).contains(tokens.peek())) {
             Location location = countOperator();
             String operator = tokens.take();
-            List<Consumer<CellStore>> before = new ArrayList<>();
-            StTerm right = operand(() -> level(level + 1), before);
-            countRisk(operator);
-            term = StOperators.binary(operator.equals("&") ? "AND" : operator, term, right, location)
-                    .after(before);
+            operand = StOperators.binary(operator.equals("&") ? "AND" : operator, operand, level(level + 1), location);
         }
-        return term;
-    }
-
-    /**
-     * FORTE works out every operand, also one of AND or SEL that decides nothing. To look at all of them would split a reaction
-     * into more cases, so only one that may fail is worked out beforehand, by a step that is added to the list.
-     */
-    private StTerm operand(Supplier<StTerm> reader, List<Consumer<CellStore>> before) {
-        int earlier = risks;
-        StTerm term = reader.get();
-        return risks == earlier ? term : term.keptBy(before::add);
-    }
-
-    private void countRisk(String operatorOrFunction) {
-        if (List.of("/", "MOD", "DIV", "MUX").contains(operatorOrFunction)) {
-            risks++;
-        }
+        return operand;
     }
 
     private Location countOperator() {
@@ -194,20 +193,18 @@ public final class StExpressions {
         return tokens.location();
     }
 
-    private StTerm unary() {
+    private StOperand unary() {
         Location location = tokens.location();
-        if (tokens.accept("NOT")) {
-            return StOperators.not(tokens.nested(this::unary), location);
+        if (tokens.at("-", "+") && tokens.peek(1).matches("\\d[^#]*")) {
+            return StLiterals.read(tokens.take() + tokens.take(), location);
         }
-        if (tokens.at("-", "+")) {
-            boolean negates = tokens.take().equals("-");
-            StTerm operand = tokens.nested(this::unary);
-            return negates ? StOperators.negated(operand, location) : operand;
+        if (tokens.at("NOT", "-", "+")) {
+            return StOperators.unary(tokens.take(), tokens.nested(this::unary));
         }
         if (tokens.accept("(")) {
-            StTerm term = inner();
+            StOperand operand = inner();
             tokens.expect(")");
-            return term;
+            return operand;
         }
         if (StLiterals.isLiteral(tokens.peek())) {
             return StLiterals.read(tokens.take(), location);
@@ -224,43 +221,42 @@ public final class StExpressions {
                     location,
                     "not supported: the whole array " + access.variable().name() + " in an expression");
         }
-        return read(access, location);
+        return StOperand.of(read(access, location), !access.variable().bounds().isEmpty());
     }
 
-    private StTerm call() {
+    private StOperand call() {
         Location location = tokens.location();
         String function = StLexer.simpleName(tokens.take());
         if (!StOperators.isFunction(function)) {
             throw unsupportedCall(function, location);
         }
         tokens.expect("(");
-        List<StTerm> arguments = new ArrayList<>();
-        List<Consumer<CellStore>> before = new ArrayList<>();
+        List<StOperand> arguments = new ArrayList<>();
         do {
             if (tokens.peek(1).equals(":=") || tokens.peek(1).equals("=>")) {
                 throw tokens.error("not supported: named arguments of " + function);
             }
             var _ = countOperator();
-            arguments.add(operand(this::inner, before));
+            arguments.add(inner());
         } while (tokens.accept(","));
         tokens.expect(")");
-        countRisk(function);
-        return StOperators.call(function, arguments, location).after(before);
+        return StOperators.call(function, arguments, location);
     }
 
     static ModelException unsupportedCall(String name, Location location) {
         return new ModelException(location, "not supported: a call of " + name + ", which is no standard function");
     }
 
-    static StTerm read(Access access, Location location) {
+    private static StTerm read(Access access, Location location) {
         DataType type = access.variable().type();
         StTerm whole = new StTerm(
                 type,
                 store -> access.cell()
                         .apply(store)
-                        .map(cell -> access.isConstant() ? cell.initial : store.get(cell))
+                        .map(cell -> access.valueOf(cell, store))
                         .orElseGet(type::untracked),
-                location);
+                location,
+                access.variable().flow());
         if (access.bit() < 0) {
             return whole;
         }
@@ -273,6 +269,14 @@ public final class StExpressions {
                             : value;
                 },
                 location);
+    }
+
+    /** Whether the next token is all that is assigned, and names a variable of a type such as ANY. */
+    boolean atGenericVariable() {
+        return tokens.peek(1).equals(";")
+                && variable(tokens.peek())
+                        .filter(variable -> variable.declared().isGeneric())
+                        .isPresent();
     }
 
     /** Whether the next token names a tracked array, and has no index. */
@@ -315,7 +319,7 @@ public final class StExpressions {
         Long firstIndex = variable.firstIndex();
         if (firstIndex == null || !tokens.accept("[")) {
             Optional<Cell> only = Optional.of(variable.cells().getFirst());
-            return new Access(variable, _ -> only, firstIndex != null, bit(), own.isEmpty());
+            return new Access(variable, _ -> only, firstIndex != null, bit(variable.type()), own.isEmpty());
         }
         StTerm index = index();
         tokens.expect("]");
@@ -324,16 +328,15 @@ public final class StExpressions {
             variable.requireElement(0, number, location);
             return Optional.of(variable.cells().get((int) (number - firstIndex)));
         };
-        return new Access(variable, element, false, bit(), own.isEmpty());
+        return new Access(variable, element, false, bit(variable.type()), own.isEmpty());
     }
 
     private StTerm index() {
-        risks++;
-        return inner();
+        return inner().as(DataType.ANY).asPosition();
     }
 
     /** Reads any {@code .3} or {@code .%X3}. */
-    private int bit() {
+    private int bit(DataType type) {
         if (!tokens.accept(".")) {
             return -1;
         }
@@ -342,7 +345,11 @@ public final class StExpressions {
         if (!number.matches("[0-5]?\\d|6[0-3]")) {
             throw tokens.error("not supported: the partial access ." + part);
         }
-        return Integer.parseInt(number);
+        int bit = Integer.parseInt(number);
+        if (!type.mayBeIn(DataType.ANY_BIT) || bit >= type.bits()) {
+            throw tokens.error("a value of type %s has no bit .%s".formatted(type.name(), part));
+        }
+        return bit;
     }
 
     /**

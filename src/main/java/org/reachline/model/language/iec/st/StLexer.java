@@ -25,6 +25,7 @@ public final class StLexer {
                             NAME + "(?:::" + NAME + ")*+(?:#\\s*+[-+]?(?:" + STRING + "|" + NUMBER + "|" + NAME + "))?",
                             NUMBER,
                             STRING,
+                            "(?<unclosed>\\(\\*|/\\*|[{'\"])",
                             ":=|=>|<>|<=|>=|\\*\\*|\\.\\.|.")
                     + ")",
             Pattern.DOTALL);
@@ -40,6 +41,9 @@ public final class StLexer {
     public StLexer(String text, Location start, boolean hasOwnLines) {
         Location location = start;
         for (Matcher next = TOKEN.matcher(upper(text)); next.find(); ) {
+            if (next.group("unclosed") != null) {
+                throw new ModelException(location, "the " + next.group() + " in Structured Text is never closed");
+            }
             if (next.group("token") != null) {
                 tokens.add(next.group());
                 locations.add(location);

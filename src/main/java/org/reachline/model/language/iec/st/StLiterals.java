@@ -1,10 +1,12 @@
 package org.reachline.model.language.iec.st;
 
+import com.google.common.collect.Streams;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
@@ -18,7 +20,7 @@ final class StLiterals {
     private static final Pattern TIME_PART = Pattern.compile("(\\d+(?:\\.\\d+)?)(MS|US|NS|D|H|M|S)");
     private static final Pattern TIME = Pattern.compile("[-+]?(?:" + TIME_PART + ")+");
     private static final Pattern INTEGER = Pattern.compile("([-+]?)(?:(2|8|10|16)#)?(\\p{XDigit}+)");
-    private static final Pattern REAL = Pattern.compile("\\d+(\\.\\d+(E[-+]?\\d+)?|E[-+]?\\d+)");
+    private static final Pattern REAL = Pattern.compile("[-+]?\\d+(\\.\\d+(E[-+]?\\d+)?|E[-+]?\\d+)");
 
     private StLiterals() {}
 
@@ -34,43 +36,81 @@ final class StLiterals {
         return token.length() > 1 && (token.startsWith("'") || token.startsWith("\""));
     }
 
-    static StTerm read(String token, Location location) {
+    /** A number may begin with its sign. */
+    static StOperand read(String token, Location location) {
         if (isString(token)) {
             return untracked(DataType.named(token.startsWith("'") ? "STRING" : "WSTRING"), location);
         }
         Limit.NAME_LENGTH.check(token.length(), location);
-        int hash = Character.isDigit(token.charAt(0)) ? -1 : token.indexOf('#');
+        int hash = Character.isLetter(token.charAt(0)) || token.startsWith("_") ? token.indexOf('#') : -1;
+        String prefix = token.substring(0, Math.max(hash, 0));
         String text = token.substring(hash + 1).replace("_", "").strip();
-        if (text.equals("TRUE") || text.equals("FALSE")) {
-            return StTerm.constant(DataType.BOOL, StValue.of(text.equals("TRUE")), location);
+        if ((text.equals("TRUE") || text.equals("FALSE")) && (hash < 0 || prefix.equals("BOOL"))) {
+            return StOperand.of(StTerm.constant(DataType.BOOL, StValue.of(text.equals("TRUE")), location), false);
         }
         DataType type = hash >= 0
-                ? DataType.named(token.substring(0, hash))
+                ? DataType.named(prefix.matches("L?T") ? "TIME" : prefix)
                 : REAL.matcher(text).matches() ? DataType.named("REAL") : DataType.ANY_INT;
         if (!type.isTracked()) {
             return untracked(type, location);
         }
         try {
-            return StTerm.constant(type, type.equals(DataType.TIME) ? time(text) : integer(text, type), location);
+            if (type.equals(DataType.TIME)) {
+                return StOperand.of(StTerm.constant(type, type.fit(time(text)), location), false);
+            }
+            BigInteger number = integer(text);
+            return hash >= 0
+                    ? new StOperand(type, false, _ -> constant(number, type, location))
+                    : new StOperand(
+                            typeOf(number, DataType.ANY),
+                            false,
+                            expected -> constant(number, typeOf(number, expected), location));
         } catch (NumberFormatException | ArithmeticException _) {
             throw new ModelException(location, "'" + token + "' is no valid literal");
         }
     }
 
-    private static StTerm untracked(DataType type, Location location) {
-        return StTerm.constant(type, type.untracked(), location);
+    private static StOperand untracked(DataType type, Location location) {
+        return StOperand.of(StTerm.constant(type, type.untracked(), location), false);
     }
 
-    private static StValue integer(String text, DataType type) {
+    /** A number without a type has the expected one if that holds it, or else the least one of that kind, or else a signed one. */
+    private static DataType typeOf(BigInteger number, DataType expected) {
+        Stream<DataType> alike = expected.isInteger() && !expected.signed()
+                ? Stream.of(DataType.unsigned(number.bitLength()))
+                : DataType.ANY_BIT.accepts(expected)
+                        ? Stream.of(DataType.bitString(number.bitLength()))
+                        : Stream.empty();
+        return Streams.concat(
+                        Stream.of(expected),
+                        alike,
+                        Stream.of("SINT", "INT", "DINT", "LINT").map(DataType::named))
+                .filter(type -> holds(type, number))
+                .findFirst()
+                .orElse(DataType.named("ULINT"));
+    }
+
+    private static boolean holds(DataType type, BigInteger number) {
+        return (type.isInteger() || type.isBitString())
+                && (type.signed()
+                        ? number.bitLength() < type.bits()
+                        : number.signum() >= 0 && number.bitLength() <= type.bits());
+    }
+
+    private static StTerm constant(BigInteger number, DataType type, Location location) {
+        if (!holds(type, number)) {
+            throw new ModelException(location, "the type " + type.name() + " does not hold " + number);
+        }
+        return StTerm.constant(type, type.fit(number.longValue()), location);
+    }
+
+    private static BigInteger integer(String text) {
         Matcher parts = INTEGER.matcher(text);
         if (!parts.matches()) {
             throw new NumberFormatException();
         }
         int radix = parts.group(2) == null ? 10 : Integer.parseInt(parts.group(2));
-        BigInteger number = new BigInteger(parts.group(1) + parts.group(3), radix);
-        return number.bitLength() < Long.SIZE
-                ? type.fit(number.longValue())
-                : new StValue.Untracked("a number of 2^63 or more");
+        return new BigInteger(parts.group(1) + parts.group(3), radix);
     }
 
     private static StValue time(String text) {

@@ -6,7 +6,7 @@ import java.util.Optional;
 public interface StNames {
     Optional<Variable> variable(String name);
 
-    /** Returns a global constant, whose cells hold its value as their initial one. */
+    /** Returns a constant, whose cells hold its value as their initial one. */
     Optional<Variable> constant(String name);
 
     /** Returns the cell that is TRUE while an event is being handled, if the name may stand for one here. */

@@ -1,15 +1,21 @@
 package org.reachline.model.language.iec.st;
 
+import static org.reachline.model.language.iec.st.DataType.ANY;
+import static org.reachline.model.language.iec.st.StArithmetic.COMPARISONS;
+
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongBinaryOperator;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.ModelException;
 
-/** The operators and standard functions of Structured Text. A result has the wider of its operands' types, and wraps around in it. */
+/** The operators and standard functions of Structured Text, with the types that 4diac expects of their operands. */
 public final class StOperators {
     /** The functions that stand for an operator. */
     private static final Map<String, String> OPERATORS = Map.ofEntries(
@@ -30,7 +36,7 @@ public final class StOperators {
             Map.entry("MIN", "MIN"),
             Map.entry("MAX", "MAX"));
 
-    private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", ">", "<=", ">=");
+    private static final Set<String> TAKING_MORE = Set.of("ADD", "MUL", "AND", "OR", "XOR", "MIN", "MAX", "MUX");
     private static final Set<String> OF_REALS =
             Set.of("SQRT", "SIN", "COS", "TAN", "ASIN", "ACOS", "ATAN", "ATAN2", "EXP", "EXPT", "LN", "LOG", "TRUNC");
     private static final Set<String> OF_STRINGS =
@@ -51,9 +57,6 @@ public final class StOperators {
     /** 4diac's functions that give a time as a number. */
     private static final Pattern IN_UNIT = Pattern.compile("TIME_IN_(S|MS|US|NS)_TO_(U?[DL]INT|LREAL)");
 
-    private static final StValue UNKNOWN_UNIT =
-            new StValue.Untracked("a conversion between a time and a number, whose unit differs between runtimes");
-
     private StOperators() {}
 
     /** Takes a name in upper case. */
@@ -71,236 +74,171 @@ public final class StOperators {
         return COMPARISONS.contains(OPERATORS.getOrDefault(function, ""));
     }
 
-    static StTerm not(StTerm operand, Location location) {
-        DataType type = operand.type();
-        if (type.isGeneric() && operand.literal().isPresent()) {
-            return StTerm.inverted(operand.literal().get(), location);
-        }
-        return new StTerm(
-                type,
-                store -> {
-                    StValue value = operand.look(store);
-                    return value instanceof StValue.Known(long number)
-                            ? type.fit(type.isBool() ? 1 - number : ~number)
-                            : value;
-                },
-                location);
+    /** Takes NOT, + or -. */
+    static StOperand unary(String operator, StOperand operand) {
+        boolean inverts = operator.equals("NOT");
+        return StOperand.combining(
+                List.of(operand),
+                operand.declared(),
+                expected -> List.of(inverts ? ExpectedTypes.asBits(expected) : ExpectedTypes.asNumber(expected)),
+                terms -> inverts
+                        ? StArithmetic.not(terms.getFirst())
+                        : StArithmetic.signed(terms.getFirst(), operator.equals("-")));
     }
 
-    /** A negated literal is a literal. */
-    static StTerm negated(StTerm operand, Location location) {
-        DataType type = operand.type();
-        return operand.literal()
-                .map(number -> StTerm.constant(type, type.fit(-number), location))
-                .orElseGet(() ->
-                        binary("-", StTerm.constant(DataType.ANY_INT, StValue.ZERO, location), operand, location));
+    static StOperand binary(String operator, StOperand left, StOperand right, Location location) {
+        List<StOperand> both = List.of(left, right);
+        Function<List<StTerm>, StTerm> operation = terms -> folded(operator, terms, location);
+        boolean divides = operator.equals("/") || operator.equals("MOD");
+        if (COMPARISONS.contains(operator)
+                || operator.equals("**")
+                || !left.declared().isTracked()
+                || !right.declared().isTracked()) {
+            return settled(both, List.of(right.declared(), left.declared()), operation)
+                    .failingIf(divides);
+        }
+        UnaryOperator<DataType> like =
+                StArithmetic.LOGICAL.contains(operator) ? ExpectedTypes::asBits : ExpectedTypes::asNumber;
+        DataType first = like.apply(left.declared());
+        DataType second = like.apply(right.declared());
+        return StOperand.combining(
+                        both,
+                        left.declared().equals(DataType.TIME) ? DataType.TIME : ExpectedTypes.ofResult(first, second),
+                        expected -> List.of(
+                                ExpectedTypes.beside(like.apply(expected), second),
+                                ExpectedTypes.beside(like.apply(expected), first)),
+                        operation)
+                .failingIf(divides);
     }
 
-    static StTerm binary(String operator, StTerm leftAsWritten, StTerm rightAsWritten, Location location) {
-        DataType common = wider(leftAsWritten.type(), rightAsWritten.type());
-        StTerm left = leftAsWritten.usedAs(common);
-        StTerm right = rightAsWritten.usedAs(common);
-        DataType operands = left.exceeds(common) || right.exceeds(common) ? DataType.ANY_INT : common;
-        boolean divides = (operator.equals("/") || operator.equals("MOD")) && !isReal(operands);
-        if (operator.equals("**") || (!operands.isTracked() && !divides)) {
-            DataType untracked = operands.isTracked() ? DataType.named("REAL") : operands;
-            return untrackedOf(
-                    COMPARISONS.contains(operator) ? DataType.BOOL : untracked,
-                    untracked.untracked(),
-                    List.of(left, right),
-                    location);
-        }
-        DataType type = COMPARISONS.contains(operator) ? DataType.BOOL : operands;
-        LongBinaryOperator operation = operation(operator);
-
-        StValue absorbing = !type.isBool()
-                ? null
-                : operator.equals("AND") ? StValue.ZERO : operator.equals("OR") ? StValue.ONE : null;
-        return new StTerm(
-                type,
-                store -> {
-                    StValue first = left.look(store);
-                    if (first.equals(absorbing)) {
-                        return first;
-                    }
-                    StValue second = right.look(store);
-                    if (divides && store.number(second, "a division", location) == 0) {
-                        throw new RuntimeFault(RuntimeFault.Kind.DIVISION_BY_ZERO, "division by zero", location);
-                    }
-                    if (first instanceof StValue.Known(long one) && second instanceof StValue.Known(long other)) {
-                        if (operator.equals("/") && type.equals(DataType.TIME) && one % other != 0) {
-                            return StLiterals.FINER_TIME;
-                        }
-                        return type.fit(operation.applyAsLong(one, other));
-                    }
-                    return second.equals(absorbing) || first instanceof StValue.Known ? second : first;
-                },
-                location);
+    private static StTerm folded(String operator, List<StTerm> terms, Location location) {
+        return terms.stream()
+                .reduce((left, right) -> StArithmetic.binary(operator, left, right, location))
+                .orElseThrow();
     }
 
-    /** Any other type that is not tracked may stand for an integer, such as a member of a structure. */
-    private static boolean isReal(DataType type) {
-        return type.name().equals("REAL") || type.name().equals("LREAL");
-    }
-
-    private static DataType wider(DataType one, DataType other) {
-        if (!one.isTracked() || !other.isTracked()) {
-            return one.isTracked() || isReal(other) ? other : one;
-        }
-        if (one.isGeneric() || other.isGeneric()) {
-            return one.isGeneric() ? other : one;
-        }
-        if (one.equals(DataType.TIME) || other.equals(DataType.TIME)) {
-            return DataType.TIME;
-        }
-        if (one.signed() == other.signed()) {
-            return other.bits() > one.bits() ? other : one;
-        }
-        // The least signed type that holds the values of both.
-        int bits = one.signed() ? Math.max(one.bits(), 2 * other.bits()) : Math.max(other.bits(), 2 * one.bits());
-        return DataType.named(bits <= 8 ? "SINT" : bits <= 16 ? "INT" : bits <= 32 ? "DINT" : "LINT");
-    }
-
-    private static LongBinaryOperator operation(String operator) {
-        return switch (operator) {
-            case "+" -> (a, b) -> a + b;
-            case "-" -> (a, b) -> a - b;
-            case "*" -> (a, b) -> a * b;
-            case "/" -> (a, b) -> a / b;
-            case "MOD" -> (a, b) -> a % b;
-            case "AND" -> (a, b) -> a & b;
-            case "OR" -> (a, b) -> a | b;
-            case "XOR" -> (a, b) -> a ^ b;
-            case "MIN" -> Math::min;
-            case "MAX" -> Math::max;
-            case "SHL" -> (a, b) -> b >= Long.SIZE ? 0 : a << b;
-            case "SHR" -> (a, b) -> b >= Long.SIZE ? 0 : a >>> b;
-            case "=" -> (a, b) -> a == b ? 1 : 0;
-            case "<>" -> (a, b) -> a != b ? 1 : 0;
-            case "<" -> (a, b) -> a < b ? 1 : 0;
-            case ">" -> (a, b) -> a > b ? 1 : 0;
-            case "<=" -> (a, b) -> a <= b ? 1 : 0;
-            case ">=" -> (a, b) -> a >= b ? 1 : 0;
-            default -> throw new IllegalArgumentException(operator);
-        };
-    }
-
-    /** The arguments are still evaluated, since that may fail. */
-    private static StTerm untrackedOf(DataType type, StValue result, List<StTerm> arguments, Location location) {
-        return new StTerm(
-                type,
-                store -> {
-                    for (StTerm argument : arguments) {
-                        var _ = argument.code().apply(store);
-                    }
-                    return result;
-                },
-                location);
+    /** For an operation that expects the same types in each place. */
+    private static StOperand settled(
+            List<StOperand> operands, List<DataType> expected, Function<List<StTerm>, StTerm> operation) {
+        return StOperand.combining(operands, ANY, _ -> expected, operation).settled();
     }
 
     /** The name must be a {@link #isFunction function}. */
-    static StTerm call(String name, List<StTerm> arguments, Location location) {
+    static StOperand call(String name, List<StOperand> arguments, Location location) {
         if (OF_REALS.contains(name)
                 || OF_STRINGS.contains(name)
                 || AS_TEXT.matcher(name).matches()) {
-            DataType type = DataType.named(
-                    name.equals("TRUNC") ? "truncated REAL" : OF_REALS.contains(name) ? "REAL" : "STRING");
-            return untrackedOf(type, type.untracked(), arguments, location);
+            DataType type = DataType.named(untrackedResultOf(name));
+            return settled(
+                    arguments,
+                    Collections.nCopies(arguments.size(), type),
+                    terms -> StArithmetic.untrackedOf(type, type.untracked(), terms));
         }
-        String operator = OPERATORS.get(name);
-        int wanted = operator == null ? ARGUMENTS.getOrDefault(name, 1) : 2;
-        boolean takesMore = name.equals("MUX") || (operator != null && !COMPARISONS.contains(operator));
-        if (arguments.size() < wanted || (arguments.size() > wanted && !takesMore)) {
+        int wanted = OPERATORS.containsKey(name) ? 2 : ARGUMENTS.getOrDefault(name, 1);
+        if (arguments.size() < wanted || (arguments.size() > wanted && !TAKING_MORE.contains(name))) {
             throw new ModelException(location, "not supported: %s with %s arguments".formatted(name, arguments.size()));
         }
+        String operator = OPERATORS.get(name);
         if (operator != null) {
-            return arguments.stream()
-                    .reduce((left, right) -> binary(operator, left, right, location))
-                    .orElseThrow();
+            return operation(operator, arguments, location).failingIf(name.equals("DIV") || name.equals("MOD"));
         }
-        Matcher inUnit = IN_UNIT.matcher(name);
-        StTerm first = inUnit.matches() ? inUnit(arguments.getFirst(), inUnit.group(1)) : arguments.getFirst();
+        StOperand first = arguments.getFirst();
+        List<StOperand> others = arguments.subList(1, arguments.size());
         return switch (name) {
-            case "NOT" -> not(first, location);
-            case "MOVE" -> first;
-            case "ABS" -> {
-                StTerm zero = StTerm.constant(DataType.ANY_INT, StValue.ZERO, location);
-                yield select(binary("<", first, zero, location), first, binary("-", zero, first, location));
+            case "NOT" -> unary(name, first);
+            case "MOVE" -> sharing(ANY, arguments, List::getFirst);
+            case "ABS" -> sharing(DataType.ANY_NUM, arguments, terms -> StArithmetic.absolute(terms.getFirst()));
+            case "LIMIT" ->
+                sharing(
+                        ANY,
+                        arguments,
+                        terms -> StArithmetic.binary(
+                                "MIN", folded("MAX", terms.subList(0, 2), location), terms.getLast(), location));
+            case "SEL", "MUX" -> {
+                StTerm choice = name.equals("SEL") ? first.assignedTo(DataType.BOOL) : integer(first);
+                yield sharing(
+                                ANY,
+                                others,
+                                StOperand.of(choice, first.mayFail()),
+                                terms -> StArithmetic.selected(name, terms.getFirst(), terms.subList(1, terms.size())))
+                        .failingIf(name.equals("MUX"));
             }
-            case "SEL" -> select(first, arguments.get(1), arguments.get(2));
-            case "LIMIT" -> binary("MIN", binary("MAX", first, arguments.get(1), location), arguments.get(2), location);
-            case "SHL", "SHR" ->
-                converted(
-                        binary(
-                                name,
-                                converted(first, DataType.ANY_INT),
-                                converted(arguments.get(1), DataType.ANY_INT),
-                                location),
-                        first.type());
-            case "ROL", "ROR" -> rotated(first, arguments.get(1), name.equals("ROL"));
-            case "MUX" -> multiplexed(first, arguments.subList(1, arguments.size()));
-            default -> conversion(first, DataType.named(name.substring(name.lastIndexOf('_') + 1)));
+            case "SHL", "SHR", "ROL", "ROR" -> {
+                StOperand distance = StOperand.of(
+                        integer(others.getFirst()).asPosition(),
+                        others.getFirst().mayFail());
+                yield sharing(
+                        DataType.ANY_BIT,
+                        List.of(first),
+                        distance,
+                        terms -> StArithmetic.shifted(name, terms.getLast(), terms.getFirst()));
+            }
+            default -> StOperand.of(conversion(name, first), first.mayFail());
         };
     }
 
-    /** Runtimes differ in the unit in which a time becomes a number, or a number a time. */
-    private static StTerm conversion(StTerm term, DataType type) {
-        return term.type().equals(DataType.TIME) == type.equals(DataType.TIME)
-                ? converted(term, type)
-                : untrackedOf(type, UNKNOWN_UNIT, List.of(term), term.location());
+    private static String untrackedResultOf(String function) {
+        if (function.matches("LEN|FIND|W?STRING_AS_(?!W?STRING).*")) {
+            return "text as a number";
+        }
+        return function.equals("TRUNC") ? "truncated REAL" : OF_REALS.contains(function) ? "REAL" : "STRING";
     }
 
-    private static StTerm inUnit(StTerm time, String unit) {
-        long factor = unit.equals("NS") ? 1_000_000 : unit.equals("MS") ? 1 : 1_000;
-        StTerm scale = StTerm.constant(DataType.ANY_INT, new StValue.Known(factor), time.location());
-        return binary(unit.equals("S") ? "/" : "*", converted(time, DataType.ANY_INT), scale, time.location());
+    /** For a function that stands for an operator. Its literals follow other rules than the operator's. */
+    private static StOperand operation(String operator, List<StOperand> arguments, Location location) {
+        Function<List<StTerm>, StTerm> operation = terms -> folded(operator, terms, location);
+        if (COMPARISONS.contains(operator)) {
+            DataType shared = ExpectedTypes.shared(ANY, ANY, arguments);
+            return settled(arguments, List.of(shared, shared), operation);
+        }
+        if (arguments.getFirst().declared().equals(DataType.TIME)) {
+            return settled(
+                    arguments, arguments.stream().map(StOperand::declared).toList(), operation);
+        }
+        DataType family = StArithmetic.LOGICAL.contains(operator)
+                ? DataType.ANY_BIT
+                : operator.equals("MIN") || operator.equals("MAX") ? ANY : DataType.ANY_NUM;
+        return sharing(family, arguments, operation);
     }
 
-    private static StTerm rotated(StTerm word, StTerm distance, boolean toLeft) {
-        DataType type = word.type();
-        return new StTerm(
-                type,
-                store -> {
-                    StValue value = word.look(store);
-                    if (!(value instanceof StValue.Known(long bits))) {
-                        return value;
-                    }
-                    long count = store.number(distance.code().apply(store), "a rotation", distance.location());
-                    int left = Math.floorMod(toLeft ? count : -count, type.bits());
-                    return type.fit(bits << left | bits >>> (type.bits() - left));
-                },
-                word.location());
+    /** For a function whose arguments and result share a type within some family. */
+    private static StOperand sharing(
+            DataType family, List<StOperand> arguments, Function<List<StTerm>, StTerm> operation) {
+        return StOperand.combining(
+                arguments,
+                ExpectedTypes.shared(family, ANY, arguments),
+                expected -> Collections.nCopies(arguments.size(), ExpectedTypes.shared(family, expected, arguments)),
+                operation);
     }
 
-    private static StTerm multiplexed(StTerm selector, List<StTerm> inputs) {
-        return new StTerm(
-                inputs.stream().map(StTerm::type).reduce(StOperators::wider).orElseThrow(),
-                store -> {
-                    long index = store.number(selector.code().apply(store), "MUX", selector.location());
-                    if (index < 0 || index >= inputs.size()) {
-                        throw new RuntimeFault(
-                                RuntimeFault.Kind.BAD_INDEX, "MUX has no input " + index, selector.location());
-                    }
-                    return inputs.get((int) index).code().apply(store);
-                },
-                selector.location());
+    /** The same with one more argument, which has a type of its own. The operation gets that first. */
+    private static StOperand sharing(
+            DataType family, List<StOperand> arguments, StOperand other, Function<List<StTerm>, StTerm> operation) {
+        List<StOperand> all = new ArrayList<>(arguments);
+        all.addFirst(other);
+        return StOperand.combining(
+                all,
+                ExpectedTypes.shared(family, ANY, arguments),
+                expected -> Collections.nCopies(all.size(), ExpectedTypes.shared(family, expected, arguments)),
+                operation);
     }
 
-    private static StTerm select(StTerm choice, StTerm ifFalse, StTerm ifTrue) {
-        return new StTerm(
-                wider(ifFalse.type(), ifTrue.type()),
-                store -> {
-                    StValue chosen = choice.look(store);
-                    return chosen instanceof StValue.Known(long number)
-                            ? (number == 0 ? ifFalse : ifTrue).code().apply(store)
-                            : chosen;
-                },
-                choice.location());
+    private static StTerm integer(StOperand argument) {
+        return argument.as(ExpectedTypes.shared(DataType.ANY_INT, ANY, List.of(argument)))
+                .require(DataType.ANY_INT);
     }
 
-    private static StTerm converted(StTerm term, DataType type) {
-        return type.isTracked()
-                ? new StTerm(type, store -> type.fit(term.look(store)), term.location())
-                : untrackedOf(type, type.untracked(), List.of(term), term.location());
+    private static StTerm conversion(String name, StOperand argument) {
+        DataType to = DataType.named(name.substring(name.lastIndexOf('_') + 1));
+        Matcher inUnit = IN_UNIT.matcher(name);
+        if (inUnit.matches()) {
+            return StArithmetic.inUnit(argument.assignedTo(DataType.TIME), inUnit.group(1), to);
+        }
+        if (name.startsWith("TO_")) {
+            StTerm term = argument.as(argument.declared());
+            return StArithmetic.converted(term, term.type(), to);
+        }
+        DataType from = DataType.named(name.substring(0, name.indexOf('_')));
+        return StArithmetic.converted(argument.assignedTo(from).takenAs(from), from, to);
     }
 }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.iec.st.StExpressions.Access;
@@ -28,6 +30,11 @@ public final class StStatements {
     private final StLexer tokens;
     private final StExpressions expressions;
 
+    /** The counters of the FOR loops around the present statement. */
+    private final List<Variable> counters = new ArrayList<>();
+
+    private int loops;
+
     private StStatements(StLexer tokens, StNames names) {
         this.tokens = tokens;
         expressions = new StExpressions(tokens, names);
@@ -47,6 +54,13 @@ public final class StStatements {
     private Code blockUpTo(String end) {
         Code body = block(() -> tokens.at(end));
         tokens.expect(end);
+        return body;
+    }
+
+    private Code bodyUpTo(String end) {
+        loops++;
+        Code body = blockUpTo(end);
+        loops--;
         return body;
     }
 
@@ -76,6 +90,9 @@ public final class StStatements {
         Location location = tokens.location();
         if (tokens.at("RETURN", "EXIT", "CONTINUE")) {
             Flow flow = Flow.valueOf(tokens.take());
+            if (flow != Flow.RETURN && loops == 0) {
+                throw new ModelException(location, flow + " is outside a loop");
+            }
             return _ -> flow;
         } else if (tokens.accept("VAR_TEMP", "VAR")) {
             return declarations();
@@ -86,12 +103,12 @@ public final class StStatements {
         } else if (tokens.accept("FOR")) {
             return counting(location);
         } else if (tokens.accept("WHILE")) {
-            StTerm test = expressions.expression();
+            StTerm test = expressions.truth();
             tokens.expect("DO");
-            return loop(test::holds, blockUpTo("END_WHILE"), _ -> true, location);
+            return loop(test::holds, bodyUpTo("END_WHILE"), _ -> true, location);
         } else if (tokens.accept("REPEAT")) {
-            Code body = blockUpTo("UNTIL");
-            StTerm test = expressions.expression();
+            Code body = bodyUpTo("UNTIL");
+            StTerm test = expressions.truth();
             tokens.expect("END_REPEAT");
             return loop(_ -> true, body, store -> !test.holds(store), location);
         } else if (tokens.peek(1).equals("(")) {
@@ -99,46 +116,60 @@ public final class StStatements {
         } else if (tokens.peek().startsWith("END_") && !tokens.peek(1).equals(":=")) {
             throw tokens.unexpected("a statement");
         }
-        Access target = expressions.access();
-        tokens.expect(":=");
-        return assignment(target, location);
+        Access target = target();
+        boolean takesArray = target.isWholeArray() || target.variable().cells().isEmpty();
+        if (target.isWholeArray() || (takesArray && expressions.atWholeArray())) {
+            return copy(target, location);
+        }
+        // What a pin of a type such as ANY holds is only known when the block runs, so 4diac lets it be assigned.
+        boolean unchecked = target.variable().declared().isGeneric() || expressions.atGenericVariable();
+        StOperand value = expressions.expression();
+        return assign(target, unchecked ? value.as(target.type()) : value.assignedTo(target.type()));
     }
 
-    /** Reads what follows {@code :=}. */
-    private Code assignment(Access target, Location location) {
+    /** Reads what is assigned, and the {@code :=}. */
+    private Access target() {
+        Location location = tokens.location();
+        Access target = expressions.access();
+        tokens.expect(":=");
+        Variable variable = target.variable();
         if (target.isConstant()) {
+            throw new ModelException(location, "the constant " + variable.name() + " cannot be assigned");
+        }
+        if (counters.contains(variable) && !variable.cells().isEmpty()) {
             throw new ModelException(
-                    location, "the constant " + target.variable().name() + " cannot be assigned");
+                    location,
+                    "the counter " + variable.name() + " cannot be assigned within its FOR loop; EXIT leaves a loop");
         }
-        boolean takesArray = target.isWholeArray() || target.variable().cells().isEmpty();
-        List<StTerm> values = new ArrayList<>();
-        if (takesArray && expressions.atWholeArray()) {
-            Access source = expressions.access();
-            source.variable()
-                    .cells()
-                    .forEach(cell -> values.add(new StTerm(
-                            cell.type, store -> source.isConstant() ? cell.initial : store.get(cell), location)));
-        } else if (takesArray) {
-            values.addAll(expressions.elements());
-        } else {
-            return assign(target, expressions.expression());
+        return target;
+    }
+
+    /** Reads the array that is assigned to another. */
+    private Code copy(Access target, Location location) {
+        if (!StLexer.isName(tokens.peek())) {
+            throw tokens.unexpected("the name of an array");
         }
-        List<Cell> cells = target.variable().cells();
+        Access source = expressions.access();
+        if (!source.isWholeArray() && !source.type().isOpaque()) {
+            throw new ModelException(
+                    location,
+                    "expected an array of " + target.type().name() + " for "
+                            + target.variable().name());
+        }
+        var _ = StTerm.constant(source.type(), source.type().untracked(), location)
+                .require(target.type());
+        source.variable().flowsInto(target.variable());
         return store -> {
-            var _ = target.cell().apply(store); // An index may be out of bounds.
-            List<StValue> results =
-                    values.stream().map(value -> value.code().apply(store)).toList();
-            for (int index = 0; index < cells.size(); index++) {
-                StValue missing =
-                        results.isEmpty() || values.getFirst().type().isTracked() ? StValue.ZERO : results.getFirst();
-                store.put(cells.get(index), index < results.size() ? results.get(index) : missing, location);
-            }
+            // An index may be out of bounds.
+            var _ = target.cell().apply(store);
+            var _ = source.cell().apply(store);
+            store.copy(source.variable(), cell -> source.valueOf(cell, store), target.variable(), location);
             return Flow.NEXT;
         };
     }
 
-    private static Code assign(Access target, StTerm written) {
-        StTerm value = written.usedAs(target.bit() < 0 ? target.variable().type() : DataType.BOOL);
+    private static Code assign(Access target, StTerm value) {
+        value.flow().into(target.variable().flow(), value.type(), target.type());
         return store -> {
             StValue result = value.code().apply(store);
             target.cell()
@@ -175,12 +206,15 @@ public final class StStatements {
                 throw tokens.error("not supported: the temporary array " + names.getFirst());
             }
             DataType type = DataType.named(tokens.name());
-            StTerm initial =
-                    tokens.accept(":=") ? expressions.expression() : StTerm.constant(type, StValue.ZERO, location);
+            StTerm initial = tokens.accept(":=")
+                    ? expressions.expression().assignedTo(type)
+                    : StTerm.constant(type, StValue.ZERO, location);
             tokens.expect(";");
             for (String name : names) {
                 Variable variable = Variable.of(name, Cell.Kind.TEMPORARY, type, List.of(), location);
-                expressions.temporaries.put(name, variable);
+                if (expressions.temporaries.put(name, variable) != null) {
+                    throw new ModelException(location, "the variable " + name + " is declared twice");
+                }
                 starts.add(assign(
                         new Access(variable, _ -> variable.cells().stream().findFirst(), false, -1, false), initial));
             }
@@ -191,7 +225,7 @@ public final class StStatements {
     private Code conditional() {
         List<Branch> branches = new ArrayList<>();
         do {
-            StTerm test = expressions.expression();
+            StTerm test = expressions.truth();
             tokens.expect("THEN");
             branches.add(new Branch(test::holds, block(() -> tokens.at("ELSIF", "ELSE", "END_IF"))));
         } while (tokens.accept("ELSIF"));
@@ -199,19 +233,20 @@ public final class StStatements {
     }
 
     private Code selection() {
-        StTerm selector = expressions.expression();
+        StOperand written = expressions.expression();
+        StTerm selector = written.as(DataType.ANY);
         tokens.expect("OF");
         List<Branch> branches = new ArrayList<>();
         while (!tokens.at("ELSE", "END_CASE")) {
             List<StTerm> labels = new ArrayList<>();
             do {
                 Location location = tokens.location();
-                StTerm least = expressions.expression();
-                StTerm greatest = tokens.accept("..") ? expressions.expression() : least;
-                labels.add(StOperators.binary(
+                StTerm least = expressions.expression().as(written.declared());
+                StTerm greatest = tokens.accept("..") ? expressions.expression().as(written.declared()) : least;
+                labels.add(StArithmetic.binary(
                         "AND",
-                        StOperators.binary(">=", selector, least, location),
-                        StOperators.binary("<=", selector, greatest, location),
+                        StArithmetic.binary(">=", selector, least, location),
+                        StArithmetic.binary("<=", selector, greatest, location),
                         location));
             } while (tokens.accept(","));
             tokens.expect(":");
@@ -243,37 +278,50 @@ public final class StStatements {
     }
 
     private Code counting(Location location) {
-        Access counter = expressions.access();
-        tokens.expect(":=");
-        Code start = assignment(counter, location);
+        Access counter = target();
+        DataType type = counter.type();
+        if (counter.isWholeArray() || !type.mayBeIn(DataType.ANY_INT)) {
+            throw new ModelException(
+                    location, "the counter " + counter.variable().name() + " is no integer");
+        }
+        StTerm from = expressions.expression().assignedTo(type);
         tokens.expect("TO");
-        List<Code> steps = new ArrayList<>();
-        StTerm last = fixed(expressions.expression(), steps);
-        StTerm step = tokens.accept("BY")
-                ? fixed(expressions.expression(), steps)
-                : StTerm.constant(DataType.ANY_INT, StValue.ONE, location);
+        StTerm to = expressions.expression().assignedTo(type).takenAs(type);
+        StTerm by = tokens.accept("BY")
+                ? expressions.expression().as(type).require(DataType.ANY_INT)
+                : StTerm.constant(type, StValue.ONE, location);
         tokens.expect("DO");
-        StTerm value = StExpressions.read(counter, location);
-        StTerm rises =
-                StOperators.binary(">", step, StTerm.constant(DataType.ANY_INT, StValue.ZERO, location), location);
-        StTerm upTo = StOperators.binary("<=", value, last, location);
-        StTerm downTo = StOperators.binary(">=", value, last, location);
-        Code advance = assign(counter, StOperators.binary("+", value, step, location));
-        steps.add(start);
-        steps.add(loop(
-                store -> (rises.holds(store) ? upTo : downTo).holds(store),
-                blockUpTo("END_FOR"),
-                store -> advance.run(store) == Flow.NEXT,
-                location));
-        return sequence(steps);
+        from.flow().into(counter.variable().flow(), from.type(), type);
+        counters.add(counter.variable());
+        Code body = bodyUpTo("END_FOR");
+        counters.removeLast();
+        return store -> {
+            ToLongFunction<StValue> number = value -> store.number(value, "a FOR loop", location);
+            long step = number.applyAsLong(by.code().apply(store));
+            long last = withRoomFor(step, number.applyAsLong(to.code().apply(store)), type);
+            long first = number.applyAsLong(type.fit(from.look(store)));
+            Cell cell = counter.cell().apply(store).orElseThrow();
+            store.put(cell, new StValue.Known(first), location);
+            LongSupplier count = () -> number.applyAsLong(store.get(cell));
+            return loop(
+                            _ -> step > 0 ? count.getAsLong() <= last : count.getAsLong() >= last,
+                            body,
+                            _ -> {
+                                store.put(cell, new StValue.Known(count.getAsLong() + step), location);
+                                return true;
+                            },
+                            location)
+                    .run(store);
+        };
     }
 
-    /** Adds a step that works a term out, and returns a term that keeps that value. */
-    private static StTerm fixed(StTerm term, List<Code> steps) {
-        return term.keptBy(step -> steps.add(store -> {
-            step.accept(store);
-            return Flow.NEXT;
-        }));
+    /** FORTE leaves out the turns of a FOR loop after which its counter would wrap around. */
+    private static long withRoomFor(long step, long last, DataType type) {
+        if (step != 0
+                && type.fit((step > 0 ? ~type.least() : type.least()) - step) instanceof StValue.Known(long limit)) {
+            return step > 0 ? Math.min(last, limit) : Math.max(last, limit);
+        }
+        return last;
     }
 
     /** It goes on while the tests before and after the body hold. */

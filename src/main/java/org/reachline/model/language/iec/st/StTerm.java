@@ -5,26 +5,19 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.reachline.model.Location;
+import org.reachline.model.language.diagnostic.ModelException;
 
 /** A compiled expression. Its code may return a value that has not been looked at. */
-public record StTerm(DataType type, Function<CellStore, StValue> code, Location location) {
+public record StTerm(DataType type, Function<CellStore, StValue> code, Location location, ValueFlow flow) {
+    StTerm(DataType type, Function<CellStore, StValue> code, Location location) {
+        this(type, code, location, new ValueFlow());
+    }
+
     private record Constant(StValue value) implements Function<CellStore, StValue> {
         @Override
         public StValue apply(CellStore store) {
             return value;
         }
-    }
-
-    /** NOT of a literal without a type, as in {@code NOT 1}. Its value depends on the type in which it is used. */
-    private record Inverted(long literal) implements Function<CellStore, StValue> {
-        @Override
-        public StValue apply(CellStore store) {
-            return new StValue.Known(~literal);
-        }
-    }
-
-    static StTerm inverted(long literal, Location location) {
-        return new StTerm(DataType.ANY_INT, new Inverted(literal), location);
     }
 
     static StTerm constant(DataType type, StValue value, Location location) {
@@ -36,25 +29,46 @@ public record StTerm(DataType type, Function<CellStore, StValue> code, Location 
         return code instanceof Constant(StValue.Known(long number)) ? Optional.of(number) : Optional.empty();
     }
 
-    /** Returns it as it is meant where a value of some type is expected. */
-    StTerm usedAs(DataType expected) {
-        return code instanceof Inverted(long literal)
-                ? constant(expected, expected.isBool() ? StValue.of(literal == 0) : expected.fit(~literal), location)
-                : this;
+    /** Returns this, or throws {@link ModelException} if 4diac would not assign it to a tracked type. */
+    StTerm require(DataType wanted) {
+        if (wanted.isTracked() && !type.mayBeIn(wanted)) {
+            throw new ModelException(
+                    location,
+                    "expected a value of type %s but found %s of type %s"
+                            .formatted(
+                                    wanted.name(),
+                                    literal()
+                                            .map(StValue.Known::new)
+                                            .map(type::spell)
+                                            .orElse("one"),
+                                    type.name()));
+        }
+        return this;
     }
 
-    /** Whether it is a literal that a type cannot hold. */
-    boolean exceeds(DataType other) {
-        return code instanceof Constant(StValue.Known literal)
-                && other.isTracked()
-                && !other.fit(literal).equals(literal);
+    /** Notes that its value may be that of one of some operands, unchanged. Returns this. */
+    StTerm passingOn(List<StTerm> operands) {
+        operands.forEach(operand -> operand.flow.into(flow, operand.type, type));
+        return this;
+    }
+
+    /** Notes that its value is taken as one of a type that may be wider. Returns this. */
+    StTerm takenAs(DataType wider) {
+        flow.into(new ValueFlow(), type, wider);
+        return this;
+    }
+
+    /** Returns this as an index or the distance of a shift, which must be an integer. */
+    StTerm asPosition() {
+        flow.showAllBits();
+        return require(DataType.ANY_INT);
     }
 
     /** Hands out a step that works this out, and returns a term that has the value from the last such step. */
     StTerm keptBy(Consumer<Consumer<CellStore>> steps) {
         Cell kept = new Cell("", Cell.Kind.TEMPORARY, type, location);
         steps.accept(store -> store.writes.put(kept, code.apply(store)));
-        return new StTerm(type, store -> store.get(kept), location);
+        return new StTerm(type, store -> store.get(kept), location, flow);
     }
 
     /** Returns a term that first takes some steps. */
@@ -67,7 +81,8 @@ public record StTerm(DataType type, Function<CellStore, StValue> code, Location 
                             steps.forEach(step -> step.accept(store));
                             return code.apply(store);
                         },
-                        location);
+                        location,
+                        flow);
     }
 
     /** Returns a known or an untracked value. */
@@ -76,6 +91,6 @@ public record StTerm(DataType type, Function<CellStore, StValue> code, Location 
     }
 
     public boolean holds(CellStore store) {
-        return store.number(usedAs(DataType.BOOL).code.apply(store), "a branch", location) != 0;
+        return store.number(code.apply(store), "a branch", location) != 0;
     }
 }

@@ -51,6 +51,16 @@ public record Variable(String name, DataType declared, List<Cell> cells, List<Ce
         return cells.isEmpty() ? declared : cells.getFirst().type;
     }
 
+    /** That of its first cell stands for all. */
+    ValueFlow flow() {
+        return cells.isEmpty() ? new ValueFlow() : cells.getFirst().flow;
+    }
+
+    /** Notes that it is copied to another, as over a connection. Call it for each such pair before a block runs. */
+    public void flowsInto(Variable target) {
+        flow().into(target.flow(), type(), target.type());
+    }
+
     /** Returns one of the same name and shape, with new cells of another kind. */
     public Variable like(Cell.Kind kind) {
         List<Cell> others = cells.stream()

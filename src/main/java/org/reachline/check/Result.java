@@ -78,6 +78,13 @@ public sealed interface Result {
 
         List<Warning> warnings();
 
+        /** Returns the kinds of warning of which the model may have more than are listed. */
+        List<String> unjudgedWarnings();
+
+        default boolean leavesUnjudged(Warning.Kind kind) {
+            return unjudgedWarnings().contains(kind.allowance().word());
+        }
+
         JobWork work();
 
         /** Is null unless the check was confined by {@code --only}. */
@@ -139,6 +146,7 @@ public sealed interface Result {
             List<PropertyResult> properties,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Undecided> undecided,
             List<Warning> warnings,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unjudgedWarnings,
             JobWork work,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
@@ -153,6 +161,7 @@ public sealed interface Result {
         public Complete {
             constants = Objects.requireNonNullElse(constants, Map.of());
             properties = Objects.requireNonNullElse(properties, List.of());
+            unjudgedWarnings = Objects.requireNonNullElse(unjudgedWarnings, List.of());
             undecided = Objects.requireNonNullElse(undecided, List.of());
         }
 
@@ -200,7 +209,20 @@ public sealed interface Result {
                 Map<String, Integer> values,
                 @Nullable LeftOut left) {
             return new Complete(
-                    model, job, states, edges, stuck, rows, judged, open, warnings, spent, comparison, values, left);
+                    model,
+                    job,
+                    states,
+                    edges,
+                    stuck,
+                    rows,
+                    judged,
+                    open,
+                    warnings,
+                    unjudgedWarnings,
+                    spent,
+                    comparison,
+                    values,
+                    left);
         }
     }
 
@@ -209,7 +231,6 @@ public sealed interface Result {
      *
      * @param deadlock null if none was found, and that is open in some configuration
      * @param undecided all that is open. It is no pass.
-     * @param unjudgedWarnings the kinds of warning of which the model may have more than are listed
      * @param error the limit that the count has met, if counts were asked for
      */
     @JsonIgnoreProperties(value = "status", allowGetters = true)
@@ -252,11 +273,6 @@ public sealed interface Result {
                 return true;
             }
             return rows.stream().anyMatch(row -> row.deadlock() == null) ? null : Boolean.FALSE;
-        }
-
-        /** Whether the model may have warnings of a kind that are not listed. */
-        public boolean leavesUnjudged(Warning.Kind kind) {
-            return unjudgedWarnings.contains(kind.allowance().word());
         }
 
         @Override

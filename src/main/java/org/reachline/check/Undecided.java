@@ -46,6 +46,16 @@ public record Undecided(
                 "a query takes the place of the model's own properties; check the model for a verdict");
     }
 
+    /** One of Reachline's methods is wrong, so no pass of the same check can be relied on. */
+    public static Undecided ofContradiction(String subject, Location model) {
+        return new Undecided(
+                "verdict (internal error)",
+                null,
+                model,
+                "two of Reachline's methods contradict each other about %s; the findings stand, and the proofs were dropped; check the model again, and report this"
+                        .formatted(subject));
+    }
+
     /** The counts and findings are those of the net without that data. */
     public static Undecided of(UnreadToolData data) {
         return new Undecided(

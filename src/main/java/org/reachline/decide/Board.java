@@ -1,5 +1,7 @@
 package org.reachline.decide;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
@@ -11,29 +13,34 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.LongBinaryOperator;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.decide.Rulings.Source;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Move;
 import org.reachline.platform.failure.Defects;
 import org.reachline.semantics.interpreter.Interpreter;
 
 /**
- * Collects what is known of one model's {@link ModelQuestions}, from any number of deciders. Thread-safe.
+ * The one table of answers to a model's {@link ModelQuestions}. Walks, proofs, counts and stored decisions all write to it. Thread-safe.
  *
  * <p>All that is posted is final, and users may see it at once. So a pass that rests on a guess is posted only when the guess is
  * proved, and none rests on a partial search. The methods that begin with {@code saw} take only what a real run of the whole model
- * has shown. If a proof and a real run contradict each other, the run stands, and the board drops all proofs.
+ * has shown.
+ *
+ * <p>A failure is never taken back. If two answers contradict each other, the board notes that, and drops all else that the deciders have
+ * said. If a failure contradicts a count, it drops the count's answers too.
  */
 public final class Board {
     private final ModelQuestions questions;
     private final Interpreter interpreter;
     private final Set<Question> asked;
     private final Runnable onChange;
-    private final Map<Question, Ruling> rulings = new HashMap<>();
+    private final Rulings rulings = new Rulings();
 
     /** By configuration: the transitions that a run has fired, those that none can, and the places that are bounded. */
     private final List<BitSet> fired;
@@ -52,7 +59,8 @@ public final class Board {
     private final SetMultimap<Integer, String> rebuilt = TreeMultimap.create();
 
     private boolean hasFinding;
-    private boolean contradicted;
+    private @Nullable String contradiction;
+    private long postsOfDeciders;
 
     public Board(ModelQuestions questions) {
         this(questions, () -> {});
@@ -67,7 +75,8 @@ public final class Board {
         fired = oneSetPerConfiguration();
         neverFiring = oneSetPerConfiguration();
         bounded = oneSetPerConfiguration();
-        rulings.put(new Question.NeverEntered(questions.model().initial()), new Ruling.Seen());
+        var _ = rulings.put(
+                Source.RUN, new Question.NeverEntered(questions.model().initial()), new Ruling.Seen());
     }
 
     private List<BitSet> oneSetPerConfiguration() {
@@ -91,7 +100,7 @@ public final class Board {
     }
 
     public synchronized boolean isOpen(Question question) {
-        return asked.contains(question) && !rulings.containsKey(question) && !isMoot(question);
+        return asked.contains(question) && rulings.get(question) == null && !isMoot(question);
     }
 
     private boolean isMoot(Question question) {
@@ -120,6 +129,10 @@ public final class Board {
         return Optional.ofNullable(rulings.get(question));
     }
 
+    public Optional<Ruling.Failed> failure(Question question) {
+        return ruling(question).filter(Ruling.Failed.class::isInstance).map(Ruling.Failed.class::cast);
+    }
+
     /** Whether no {@link ModelQuestions#isRequired required} question is open. */
     public synchronized boolean isDecided() {
         return asked.stream().noneMatch(question -> questions.isRequired(question) && isOpen(question));
@@ -130,37 +143,37 @@ public final class Board {
         return hasFinding;
     }
 
-    /** Whether a decider has shown a defect, so that no proof is trusted. */
-    public synchronized boolean isContradicted() {
-        return contradicted;
+    /** Whether it takes proofs, and what walks have only seen. */
+    public synchronized boolean trustsDeciders() {
+        return rulings.trusts(Source.DECIDER);
+    }
+
+    public synchronized boolean trustsCounts() {
+        return rulings.trusts(Source.COUNT);
+    }
+
+    /** Returns what the first two answers that contradict each other are about. */
+    public synchronized Optional<String> contradiction() {
+        return Optional.ofNullable(contradiction);
+    }
+
+    /** Returns a number that grows with all that the deciders post and that no replay confirms. */
+    public synchronized long postsOfDeciders() {
+        return postsOfDeciders;
     }
 
     /** Posts a proof. A second one can only tighten the bounds. A question that is not asked is ignored. */
     public synchronized void pass(Question question, Ruling.Passed proof) {
-        if (contradicted) {
-            return;
-        }
-        switch (rulings.get(question)) {
-            case null -> rule(question, proof);
-            case Ruling.Passed first ->
-                rulings.put(
-                        question,
-                        new Ruling.Passed(
-                                first.provedBy(),
-                                tighter(first.atMost(), proof.atMost(), Math::min),
-                                tighter(first.atLeast(), proof.atLeast(), Math::max)));
-            case Ruling.Failed _, Ruling.Seen _ -> contradict(question);
-        }
-        if (question instanceof Question.PropertyHolds(int index)) {
-            checkBounds(index);
-        }
+        rule(Source.DECIDER, question, proof);
     }
 
-    private static @Nullable Long tighter(@Nullable Long one, @Nullable Long other, LongBinaryOperator pick) {
-        if (one == null || other == null) {
-            return one == null ? other : one;
+    /** Posts the answer of a count of all the states that a question is about. The bounds of a pass are the exact values. */
+    public synchronized void counted(Question question, Ruling ruling) {
+        if (ruling instanceof Ruling.Failed failure) {
+            postFailure(question, failure);
+        } else {
+            rule(Source.COUNT, question, ruling);
         }
-        return pick.applyAsLong(one, other);
     }
 
     /**
@@ -170,18 +183,28 @@ public final class Board {
      * @throws IllegalStateException if the run does not show the failure, which is a defect of the caller
      */
     public void fail(Question question, Ruling.Failed failure) {
+        if (asked.contains(question) && !failure.traceLeftOut()) {
+            new FailureReplay(questions, interpreter, failure).verify(question);
+        }
+        postFailure(question, failure);
+    }
+
+    private synchronized void postFailure(Question question, Ruling.Failed failure) {
         if (!asked.contains(question)) {
             return;
         }
-        new FailureReplay(questions, interpreter, failure).verify(question);
-        synchronized (this) {
-            sawRun(failure.moves());
-            if (!(rulings.get(question) instanceof Ruling.Failed earlier)
-                    || failure.moves().size() < earlier.moves().size()) {
-                hasFinding |= questions.isFindingIfFailed(question);
-                refute(question, failure);
-            }
+        if (question instanceof Question.Local local) {
+            entered(local.configuration());
         }
+        if (!failure.traceLeftOut()) {
+            sawRun(failure.moves());
+        }
+        hasFinding |= questions.isFindingIfFailed(question);
+        rule(Source.RUN, question, failure);
+    }
+
+    private void entered(int configuration) {
+        rule(Source.RUN, new Question.NeverEntered(configuration), new Ruling.Seen());
     }
 
     private void sawRun(List<Move> moves) {
@@ -195,7 +218,7 @@ public final class Board {
                             .switches()
                             .get(change.switchIndex())
                             .target();
-                    sawEntered(configuration);
+                    entered(configuration);
                 }
             }
         }
@@ -214,31 +237,41 @@ public final class Board {
     /** A wait of a {@code leads to} has ended with the response after this time, or the sum of a {@code bound} has had this value. */
     public synchronized void sawValue(int property, long value) {
         sawTrigger(property);
-        largestSeen.merge(property, value, Math::max);
-        smallestSeen.merge(property, value, Math::min);
-        checkBounds(property);
+        if (trustsDeciders()) {
+            postsOfDeciders++;
+            largestSeen.merge(property, value, Math::max);
+            smallestSeen.merge(property, value, Math::min);
+            checkBounds(property);
+        }
     }
 
     public synchronized OptionalLong largestSeen(int property) {
-        return Stream.ofNullable(largestSeen.get(property))
-                .mapToLong(Long::longValue)
-                .findAny();
+        return valuesMet(property, largestSeen, Ruling.Passed::atMost).max();
     }
 
     public synchronized OptionalLong smallestSeen(int property) {
-        return Stream.ofNullable(smallestSeen.get(property))
-                .mapToLong(Long::longValue)
-                .findAny();
+        return valuesMet(property, smallestSeen, Ruling.Passed::atLeast).min();
+    }
+
+    private LongStream valuesMet(
+            int property, Map<Integer, Long> byWalks, Function<Ruling.Passed, @Nullable Long> byCount) {
+        Long counted = rulings.get(Source.COUNT, new Question.PropertyHolds(property)) instanceof Ruling.Passed exact
+                ? byCount.apply(exact)
+                : null;
+        return Stream.concat(Stream.ofNullable(byWalks.get(property)), Stream.ofNullable(counted))
+                .mapToLong(Long::longValue);
     }
 
     public synchronized void sawFire(int configuration, BitSet transitions) {
+        postsOfDeciders++;
         fired.get(configuration).or(transitions);
         checkFirings(configuration);
     }
 
     /** Posts the proof that some transitions fire in no state of a configuration. */
     public synchronized void provedNeverToFire(int configuration, BitSet transitions) {
-        if (!contradicted) {
+        if (trustsDeciders()) {
+            postsOfDeciders++;
             neverFiring.get(configuration).or(transitions);
             checkFirings(configuration);
         }
@@ -254,7 +287,8 @@ public final class Board {
 
     /** Posts the proof that some places of a configuration are bounded. The result lists all others. */
     public synchronized void provedBounded(int configuration, BitSet places) {
-        if (!contradicted) {
+        if (trustsDeciders()) {
+            postsOfDeciders++;
             bounded.get(configuration).or(places);
         }
     }
@@ -283,22 +317,22 @@ public final class Board {
     }
 
     synchronized void see(Question question) {
-        if (!(rulings.get(question) instanceof Ruling.Seen)) {
-            refute(question, new Ruling.Seen());
-        }
+        rule(Source.DECIDER, question, new Ruling.Seen());
     }
 
-    private void refute(Question question, Ruling ruling) {
-        if (rulings.get(question) instanceof Ruling.Passed) {
-            contradict(question);
+    private void rule(Source source, Question question, Ruling ruling) {
+        if (!asked.contains(question)) {
+            return;
         }
-        rule(question, ruling);
-    }
-
-    private void rule(Question question, Ruling ruling) {
-        if (asked.contains(question)) {
-            rulings.put(question, ruling);
+        postsOfDeciders += source == Source.DECIDER ? 1 : 0;
+        rulings.contradictedBy(source, question, ruling)
+                .ifPresent(weaker -> contradict(weaker, questions.subjectOf(question)));
+        boolean onlyTightens = rulings.get(question) instanceof Ruling.Passed;
+        if (rulings.put(source, question, ruling) && !onlyTightens) {
             onChange.run();
+        }
+        if (question instanceof Question.PropertyHolds(int index)) {
+            checkBounds(index);
         }
     }
 
@@ -308,30 +342,42 @@ public final class Board {
                 && ((proof.atMost() != null && largestSeen(property).orElse(Long.MIN_VALUE) > proof.atMost())
                         || (proof.atLeast() != null
                                 && smallestSeen(property).orElse(Long.MAX_VALUE) < proof.atLeast()))) {
-            contradict("the bounds of " + question);
+            contradict(Source.DECIDER, "the bounds of " + questions.subjectOf(question));
         }
     }
 
     private void checkFirings(int configuration) {
         if (fired.get(configuration).intersects(neverFiring.get(configuration))) {
-            contradict("the transitions of configuration " + configuration);
+            contradict(
+                    Source.DECIDER,
+                    "the transitions of " + questions.subjectOf(new Question.NeverEntered(configuration)));
         }
     }
 
-    /** Drops all proofs, and takes no more. */
-    public synchronized void distrustProofs() {
-        contradicted = true;
-        rulings.values().removeIf(Ruling.Passed.class::isInstance);
+    /** Drops all that the deciders have said but for their failures and the transitions that they have fired, and takes no more of it. */
+    public synchronized void distrustDeciders() {
+        distrust(Source.DECIDER);
+    }
+
+    /** Takes note of a contradiction that another board of the model has met. */
+    synchronized void hearOfContradiction(String subject) {
+        contradiction = requireNonNullElse(contradiction, subject);
+    }
+
+    private void contradict(Source weaker, String subject) {
+        hearOfContradiction(subject);
+        distrust(weaker);
+        Defects.note(
+                weaker == Source.COUNT ? "a count" : "a proof",
+                new IllegalStateException("two answers about " + subject + " contradict each other"));
+    }
+
+    private void distrust(Source source) {
+        rulings.distrust(source);
+        largestSeen.clear();
+        smallestSeen.clear();
         neverFiring.forEach(BitSet::clear);
         bounded.forEach(BitSet::clear);
         onChange.run();
-    }
-
-    /** Says that a real run has shown the proof of something to be wrong. */
-    public synchronized void contradict(Object subject) {
-        if (!contradicted) {
-            distrustProofs();
-            Defects.note("a proof", new IllegalStateException("a real run contradicts the proof of " + subject));
-        }
     }
 }

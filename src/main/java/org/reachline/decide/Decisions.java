@@ -21,6 +21,8 @@ import org.reachline.model.task.Witness;
  * @param configurations one for each of the model's, or none if it has only {@link #newOn new} rulings
  * @param largestSeen by property, as is the next
  * @param open how many required questions are open
+ * @param distrusted whether the board has ceased to trust the deciders
+ * @param contradiction see {@link Board#contradiction}
  */
 public record Decisions(
         Map<Integer, Ruling> rulings,
@@ -28,16 +30,17 @@ public record Decisions(
         Map<Integer, Long> largestSeen,
         Map<Integer, Long> smallestSeen,
         int open,
-        boolean contradicted) {
+        boolean distrusted,
+        @Nullable String contradiction) {
     /** The first three are sets of transitions or places, as {@link java.util.BitSet#toByteArray} gives them. */
     public record OfConfiguration(
             byte[] fired, byte[] neverFiring, byte[] bounded, List<String> reused, List<String> rebuilt) {}
 
-    /** Returns what a board holds. The longest failures are left out if they have more moves than one result can show. */
+    /** Returns what a board holds. The longest failures lose their traces if there are more moves than one result can show. */
     public static Decisions of(Board board) {
         return board.withoutChange(() -> {
             Map<Integer, Ruling> rulings = rulingsOn(board);
-            dropLongestFailures(rulings);
+            dropLongestTraces(board.questions(), rulings);
             Map<Integer, Long> largest = new TreeMap<>();
             Map<Integer, Long> smallest = new TreeMap<>();
             IntStream.range(0, board.questions().properties().size()).forEach(property -> {
@@ -59,7 +62,8 @@ public record Decisions(
                     largest,
                     smallest,
                     countOpen(board),
-                    board.isContradicted());
+                    !board.trustsDeciders(),
+                    board.contradiction().orElse(null));
         });
     }
 
@@ -68,11 +72,19 @@ public record Decisions(
         return board.withoutChange(() -> {
             Map<Integer, Ruling> rulings = rulingsOn(board);
             known.forEach((index, ruling) -> {
-                if (ruling.getClass().isInstance(rulings.get(index))) {
+                if (ruling.getClass().isInstance(rulings.get(index))
+                        && lacksTrace(ruling) == lacksTrace(rulings.get(index))) {
                     rulings.remove(index);
                 }
             });
-            return new Decisions(rulings, List.of(), Map.of(), Map.of(), countOpen(board), board.isContradicted());
+            return new Decisions(
+                    rulings,
+                    List.of(),
+                    Map.of(),
+                    Map.of(),
+                    countOpen(board),
+                    !board.trustsDeciders(),
+                    board.contradiction().orElse(null));
         });
     }
 
@@ -93,25 +105,33 @@ public record Decisions(
     /** Returns those that decide nothing, and make a board trust no proof. */
     public static Decisions distrusting(ModelQuestions questions) {
         Board board = new Board(questions);
-        board.distrustProofs();
+        board.distrustDeciders();
         return of(board);
     }
 
-    private static void dropLongestFailures(Map<Integer, Ruling> rulings) {
-        List<Integer> shortestFirst = rulings.keySet().stream()
-                .sorted(Comparator.comparingInt(index -> movesOf(rulings.get(index))))
+    /** The findings get the room first. */
+    private static void dropLongestTraces(ModelQuestions questions, Map<Integer, Ruling> rulings) {
+        List<Integer> inTurn = rulings.keySet().stream()
+                .sorted(Comparator.<Integer, Boolean>comparing(index ->
+                                !questions.isFindingIfFailed(questions.all().get(index)))
+                        .thenComparingInt(index -> lengthOf(rulings.get(index))))
                 .toList();
-        long moves = 0;
-        for (int index : shortestFirst) {
-            moves += movesOf(rulings.get(index));
-            if (moves > Witness.MAX_MOVES) {
-                rulings.remove(index);
+        int room = Witness.MAX_MOVES;
+        for (int index : inTurn) {
+            if (rulings.get(index) instanceof Ruling.Failed failure && failure.length() > room) {
+                rulings.put(index, Ruling.Failed.withoutTrace(failure.foundBy(), failure.end(questions.model())));
+            } else {
+                room -= lengthOf(rulings.get(index));
             }
         }
     }
 
-    private static int movesOf(@Nullable Ruling ruling) {
-        return ruling instanceof Ruling.Failed failure ? failure.moves().size() : 0;
+    private static boolean lacksTrace(@Nullable Ruling ruling) {
+        return ruling instanceof Ruling.Failed failure && failure.traceLeftOut();
+    }
+
+    private static int lengthOf(@Nullable Ruling ruling) {
+        return ruling instanceof Ruling.Failed failure ? failure.length() : 0;
     }
 
     /** Posts it all to a board of the same model, which replays the failures that are new to it. */
@@ -129,15 +149,18 @@ public record Decisions(
         Optional<Integer> shortest = rulings.keySet().stream()
                 .filter(index -> rulings.get(index) instanceof Ruling.Failed
                         && board.questions().isFindingIfFailed(all.get(index)))
-                .min(Comparator.comparingInt(index -> movesOf(rulings.get(index))));
+                .min(Comparator.comparingInt(index -> lengthOf(rulings.get(index))));
         shortest.ifPresent(index -> post(board, all.get(index), requireNonNull(rulings.get(index))));
         return shortest.isPresent();
     }
 
     /** Posts only what real runs have shown. */
     public void postRunsTo(Board board) {
-        if (contradicted) {
-            board.distrustProofs();
+        if (distrusted) {
+            board.distrustDeciders();
+        }
+        if (contradiction != null) {
+            board.hearOfContradiction(contradiction);
         }
         postRulings(board, ruling -> !(ruling instanceof Ruling.Passed));
         for (int index = 0; index < configurations.size(); index++) {

@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
-import org.reachline.model.StateFormula;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.UnkeptInstance;
@@ -31,7 +30,7 @@ public final class ModelQuestions {
         }
         for (int index = 0; index < properties().size(); index++) {
             all.add(new Question.PropertyHolds(index));
-            if (canBeVacuous(claim(index))) {
+            if (claim(index).canBeVacuous()) {
                 all.add(new Question.NeverTriggered(index));
             }
         }
@@ -54,11 +53,6 @@ public final class ModelQuestions {
         }
     }
 
-    private static boolean canBeVacuous(Claim claim) {
-        return claim instanceof Claim.LeadsTo
-                || (claim instanceof Claim.Holds holds && !holds.premise().equals(StateFormula.truth()));
-    }
-
     public ParsedModel parsed() {
         return parsed;
     }
@@ -78,6 +72,23 @@ public final class ModelQuestions {
 
     public Claim claim(int property) {
         return properties().get(property).claim();
+    }
+
+    /** Whether a property is a {@code leads to} with {@code after}. */
+    public boolean hasLeast(int property) {
+        return claim(property) instanceof Claim.LeadsTo leads && leads.least() != Claim.LeadsTo.NO_LEAST;
+    }
+
+    /** Returns the property or the configuration that a question is about. */
+    String subjectOf(Question question) {
+        return switch (question) {
+            case Question.Local local ->
+                "configuration "
+                        + model().configurations().get(local.configuration()).name();
+            case Question.PropertyHolds(int index) -> properties().get(index).title();
+            case Question.NeverTriggered(int index) ->
+                "the trigger of " + properties().get(index).title();
+        };
     }
 
     /** Whether the model says {@code allow deadlock} in a configuration. */

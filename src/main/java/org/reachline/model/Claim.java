@@ -9,6 +9,12 @@ import java.util.function.UnaryOperator;
 public sealed interface Claim {
     ClaimScope scope();
 
+    /** Whether it has a trigger or a premise, without which it holds in any case. */
+    default boolean canBeVacuous() {
+        return this instanceof LeadsTo
+                || (this instanceof Holds holds && !holds.premise().equals(StateFormula.truth()));
+    }
+
     /** Returns the same claim for a model that has only these configurations, in this order. */
     default Claim select(List<Integer> configurations) {
         return selectWith(configurations, formula -> formula.select(configurations));

@@ -141,7 +141,7 @@ final class WalkFindings {
             Question question = targets.question(number);
             Failure failure = requireNonNull(failures[number]);
             if (!(board.ruling(question).orElse(null) instanceof Ruling.Failed known)
-                    || failure.path().size() * leastGain < known.moves().size()) {
+                    || failure.path().size() * leastGain < known.length()) {
                 news.put(question, new Ruling.Failed(HOW, failure.path().moves(), failure.loop()));
             }
         }

@@ -83,7 +83,7 @@ final class WalkTargets {
                     configurationOf(question),
                     nameOf(question),
                     kinds.computeIfAbsent(nameOf(question), StationNames::kindOf)));
-            if (board.ruling(question).orElse(null) instanceof Ruling.Failed failure) {
+            if (board.ruling(question).orElse(null) instanceof Ruling.Failed failure && !failure.traceLeftOut()) {
                 earlierFailures.put(
                         number, new WalkFindings.Failure(WalkPath.of(failure.moves()), failure.loop(), null));
             }

@@ -3,11 +3,13 @@ package org.reachline.decide;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.reachline.model.Move;
 import org.reachline.model.language.ModelReader;
 import org.reachline.platform.failure.Defects;
+import org.reachline.platform.store.Cbor;
 import org.reachline.testing.Models;
 
 class BoardTest {
@@ -86,7 +88,44 @@ class BoardTest {
         board.fail(WHOLE, new Ruling.Failed("a walk", List.of(LIGHT, BURN)));
 
         assertThat(board.ruling(WHOLE)).containsInstanceOf(Ruling.Failed.class);
-        assertThat(board.isContradicted()).isTrue();
+        assertThat(board.contradiction()).isPresent();
         assertThat(Defects.drain()).hasSize(1);
+    }
+
+    @Test
+    void aCountsPassOutlivesTheProofsButNotARun() {
+        Question alive = new Question.NoTimeLock(0);
+        board.pass(new Question.NoDeadlock(0), new Ruling.Passed("a proof"));
+        board.counted(alive, new Ruling.Passed("a count"));
+        board.counted(WHOLE, new Ruling.Passed("a count"));
+        board.distrustDeciders();
+
+        assertThat(board.open()).contains(new Question.NoDeadlock(0)).doesNotContain(alive, WHOLE);
+
+        board.fail(WHOLE, new Ruling.Failed("a walk", List.of(LIGHT, BURN)));
+
+        assertThat(board.failure(WHOLE)).isPresent();
+        assertThat(board.isOpen(alive)).isTrue();
+        assertThat(Defects.drain()).hasSize(1);
+    }
+
+    @Test
+    void aFailureWhoseTraceIsTooLongToSendKeepsItsVerdict() {
+        ModelQuestions questions = new ModelQuestions(ModelReader.parse(Models.sources("""
+                module Order { place todo = 200000, done  transition make : todo -> done
+                  invariant few : done < 150000  invariant fewer : done < 140000 }
+                configuration Day { instance order : Order }
+                """)));
+        List<Question> both = List.of(new Question.InvariantHolds(0, 0), new Question.InvariantHolds(0, 1));
+        Board sender = new Board(questions);
+        Ruling.Failed run = new Ruling.Failed("a walk", Collections.nCopies(150_000, new Move.Fire(0, List.of(0))));
+        both.forEach(question -> sender.fail(question, run));
+        Board receiver = new Board(questions);
+
+        Cbor.read(Cbor.write(Decisions.of(sender)), Decisions.class).postTo(receiver);
+
+        assertThat(both)
+                .extracting(question -> receiver.failure(question).orElseThrow().traceLeftOut())
+                .containsExactly(false, true);
     }
 }

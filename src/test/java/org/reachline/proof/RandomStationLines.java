@@ -17,7 +17,7 @@ import org.reachline.testing.PlainExplorer;
  * Writes seeded lines of a few stations, most of them composite, whose machines cycle and wait for each other. Between them they have events
  * that cross stations and come back, counters, faults, operators, switches of each kind, and every kind of property.
  */
-final class RandomStationLines {
+public final class RandomStationLines {
     private static final int LEAST_STATES = 12;
     private static final int MOST_STATES = 2_500;
     private static final String PORTS = "input condition c0, c1\n input %sevent e0\n input event e1\n";
@@ -40,7 +40,7 @@ final class RandomStationLines {
         dice = new Dice(seed);
     }
 
-    static String text(long seed) {
+    public static String text(long seed) {
         RandomStationLines lines = new RandomStationLines(seed);
         while (true) {
             Optional<String> usable = Optional.of(lines.line()).filter(RandomStationLines::isUsable);

@@ -102,7 +102,8 @@ final class DecidingRun implements TaskRun {
     }
 
     /**
-     * A decider that fails costs only what it would have found. A lack of memory is thrown once the others have had their turns, if
+     * A decider that meets a limit costs only what it would have found. If one shows a defect, its steps may differ from the model's, so all that
+     * may rest on its posts is dropped. A lack of memory is thrown once the others have had their turns, if
      * anything is still open, since the scheduler may find more room. That includes a lack which a decider has passed over, lest
      * the store keep what a crowded node could decide as all that can be decided.
      */
@@ -116,6 +117,7 @@ final class DecidingRun implements TaskRun {
         for (Decider decider : deciders) {
             // A decider skips what is passed, and would then lack the lemmas that it gains by proving it.
             inherited.forEach(earlier -> earlier.postRunsTo(posted));
+            long postsBefore = posted.postsOfDeciders();
             try (MemoryAccount own = new MemoryAccount(pool)) {
                 memory = own;
                 Interruption.run(
@@ -127,6 +129,9 @@ final class DecidingRun implements TaskRun {
                     break;
                 }
                 Defects.note("a decider", failure);
+                if (Defects.isOne(failure) && posted.postsOfDeciders() > postsBefore) {
+                    posted.distrustDeciders();
+                }
                 whole &= Failures.hasReason(failure, NoVerdictException.Reason.OVER_BUDGET);
                 shortage = Failures.isOutOfMemory(failure) ? failure : shortage;
             }
@@ -138,7 +143,7 @@ final class DecidingRun implements TaskRun {
             copyBoard(posted);
             throw (NoVerdictException) Failures.cause(shortage);
         }
-        whole &= !givenUp && !posted.isContradicted();
+        whole &= !givenUp && posted.trustsDeciders();
         return Decisions.of(posted);
     }
 

@@ -1,43 +1,53 @@
 package org.reachline.check.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
-import org.reachline.check.Result;
-import org.reachline.check.Undecided;
+import org.reachline.check.Reuse;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Question;
 import org.reachline.model.Property;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.FindingRules;
+import org.reachline.model.language.text.RequiredEvent;
+import org.reachline.model.language.text.UnkeptInstance;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
-import org.reachline.model.task.Work;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.semantics.warning.CycleSample;
 import org.reachline.semantics.warning.ZeroTimeCycles;
 
 /**
- * Takes a model whose states are all counted to its result. What the count and a search of single states leave open is put to
+ * Takes a model whose states are all counted to the answers of its count. What the count and a search of single states leave open is put to
  * further tasks, and what those cannot answer is reported as undecided. The counts and the other verdicts stand. Not
  * thread-safe.
  */
 final class Conclusion {
     /** A larger part is not searched again for a warning that is not denied. */
     private static final BigInteger MOST_STATES_FOR_A_WARNING = BigInteger.valueOf(100_000);
+
+    private static final Share NEVER_ENTERED = new Share(BigInteger.ZERO, BigInteger.ZERO, List.of(), false);
 
     private final ParsedModel parsed;
     private final BuiltInProperties properties;
@@ -202,51 +212,85 @@ final class Conclusion {
                 .forEach(reported::add);
     }
 
-    private static String remedy(Property property) {
-        return property.configuration() == null
-                        && Allowance.named(property.name()).isEmpty()
-                ? "remove the property"
-                : "write 'allow " + property.title() + "'";
-    }
-
     /** There are no {@link #nextQuestions}. */
-    Result.Complete result(JobLabel label, Work work) {
-        List<Witness> found = Streams.concat(
-                        reported.stream(), faults.witnesses().stream(), crowded.findings().stream())
-                .toList();
-        List<Property> judged = fairPaths.properties();
-        List<Verdict> own =
-                fairPaths.verdicts(agenda.verdicts(answers, exchanged.verdicts()), agenda.routed(exchanged.verdicts()));
-        List<Undecided> undecided = new ArrayList<>();
+    WholeCount count() {
+        ModelQuestions questions = Interruption.shielded(() -> new ModelQuestions(parsed));
+        List<Verdict> own = agenda.verdicts(answers, exchanged.verdicts());
+        CountEvidence evidence = evidence(own);
         Map<UndecidedProperty, String> remaining = new LinkedHashMap<>(faults.remaining());
         CycleSample cycles = cycles(remaining.keySet());
         remaining.putAll(lostEvents.remaining());
-        remaining.forEach((doubt, cause) -> doubt.unlessRuled(parsed, cause).ifPresent(undecided::add));
-        for (int index = 0; index < judged.size(); index++) {
-            Property property = judged.get(index);
-            if (own.get(index).equals(Verdict.UNDECIDED) && OwnProperties.isJudged(property, entered)) {
-                String cause = agenda.whyClaimsAreUndecided()
-                        .or(exchanged::whyUnanswered)
-                        .orElseThrow();
-                undecided.add(new Undecided(
-                        property.name(),
-                        property.configuration(),
-                        property.location(),
-                        cause + "; " + remedy(property) + " to pass without it"));
+        List<UnkeptInstance> notKept = properties.notKept(answers.stream().flatMap(PartAnswer::findings));
+
+        int configurations = parsed.model().configurations().size();
+        List<Share> shares = new ArrayList<>(Collections.nCopies(configurations, NEVER_ENTERED));
+        List<Reuse> reuse = new ArrayList<>(Collections.nCopies(configurations, Reuse.NEVER_ENTERED));
+        answers.forEach(answer -> answer.shares().forEach((index, share) -> {
+            if (share.states().signum() > 0) {
+                shares.set(index, share);
+                reuse.set(index, requireNonNull(answer.reuse().get(index)));
+            }
+        }));
+
+        CountRulings rulings = new CountRulings(questions);
+        IntStream.range(0, configurations).forEach(index -> rulings.add(index, shares.get(index)));
+        IntStream.range(0, own.size())
+                .filter(index -> OwnProperties.isJudged(parsed.properties().get(index), entered))
+                .forEach(index -> rulings.add(index, own.get(index)));
+        rulings.addGoals(properties, evidence.found().keySet(), goal -> !isInDoubt(goal, remaining.keySet()));
+        Set<UnkeptInstance> lost = Set.copyOf(notKept);
+        for (Question question : questions.all()) {
+            if (question instanceof Question.NothingToKeep keep) {
+                rulings.add(question, !lost.contains(keep.instance()));
+            } else if (question instanceof Question.NoLostEvent(RequiredEvent event)) {
+                boolean fails = evidence.lostEvents().contains(event);
+                if (fails
+                        || !remaining.containsKey(
+                                new UndecidedProperty(Allowance.NO_EVENT_LOST, event.configuration()))) {
+                    rulings.add(question, !fails);
+                }
             }
         }
+        return new WholeCount(
+                shares,
+                reuse,
+                rulings,
+                evidence,
+                cycles,
+                notKept,
+                remaining,
+                agenda.whyClaimsAreUndecided().or(exchanged::whyUnanswered).orElse(null));
+    }
+
+    private static boolean isInDoubt(Goal goal, Set<UndecidedProperty> remaining) {
+        return switch (goal.kind()) {
+            case STANDSTILL -> remaining.contains(new UndecidedProperty(Allowance.NO_STANDSTILL, goal.configuration()));
+            case TIME_LOCK -> remaining.contains(new UndecidedProperty(Allowance.NO_TIME_LOCK, goal.configuration()));
+            default -> false;
+        };
+    }
+
+    private CountEvidence evidence(List<Verdict> own) {
         TraceRoom room = new TraceRoom();
         OwnProperties ownProperties = new OwnProperties(
-                parsed.model(), judged, own, agenda.endsOfTraces(answers, exchanged.verdicts()), room, true);
+                parsed.model(),
+                fairPaths.properties(),
+                fairPaths.verdicts(own, agenda.routed(exchanged.verdicts())),
+                agenda.endsOfTraces(answers, exchanged.verdicts()),
+                room,
+                true);
         Supplier<List<PropertyResult>> losses = lostEvents.failures(room);
-        return new Verdicts(parsed, answers, agenda.counterexamples(found, room), ownProperties)
-                .result(
-                        label,
-                        work,
-                        properties,
-                        cycles,
-                        losses.get(),
-                        List.copyOf(remaining.keySet()),
-                        undecided.stream().distinct().toList());
+        Map<Goal, Counterexample> found = agenda.counterexamples(
+                Streams.concat(reported.stream(), faults.witnesses().stream(), crowded.findings().stream())
+                        .toList(),
+                room);
+        NavigableMap<Integer, PropertyResult> worded = ownProperties.results(entered);
+        return new CountEvidence(
+                found,
+                worded.headMap(own.size()),
+                List.copyOf(worded.tailMap(own.size()).values()),
+                lostEvents.lost(),
+                losses.get(),
+                room);
     }
 }

@@ -2,16 +2,15 @@ package org.reachline.check.job;
 
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,7 +20,6 @@ import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Configuration;
 import org.reachline.model.Move;
-import org.reachline.model.Property;
 import org.reachline.model.Transition;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.UnkeptInstance;
@@ -46,39 +44,60 @@ final class DecidedWarnings {
 
     private final List<Share> shares;
 
-    final List<Warning> list;
-
-    /** The configurations in which each kind is unjudged. */
-    final SetMultimap<Allowance, Integer> unjudged =
+    private final SetMultimap<Allowance, Integer> unjudged =
             MultimapBuilder.enumKeys(Allowance.class).treeSetValues().build();
 
-    DecidedWarnings(Board board) {
+    private DecidedWarnings(Board board) {
         this.board = board;
         questions = board.questions();
         nets = questions.model().configurations();
         shares = sharesOf(board);
+    }
+
+    static KnownWarnings of(Board board) {
+        return new DecidedWarnings(board).known();
+    }
+
+    private KnownWarnings known() {
+        List<Warning> all = new ArrayList<>(warningsOf(shares));
+        all.removeIf(warning -> warning.kind() == Warning.Kind.ZERO_TIME_CYCLE);
         int[] uncertain = configurations()
                 .filter(index -> board.isOpen(new Question.NeverEntered(index)))
                 .toArray();
-        List<Warning> all =
-                new ArrayList<>(Warnings.of(questions.parsed(), shares, _ -> Optional.empty(), notKept(), vacuous()));
-        all.removeIf(warning -> warning.kind() == Warning.Kind.ZERO_TIME_CYCLE
-                || (uncertain.length > 0 && NEEDING_ENTRIES.contains(warning.kind())));
+        IntStream.of(uncertain).forEach(index -> doubt(Allowance.NEVER_ENTERED, index));
+        if (uncertain.length > 0) {
+            dropThoseThatDependOnEntries(all);
+        }
         List<Warning> cycles = cycles();
         all.addAll(
                 (int) all.stream()
                         .filter(warning -> warning.kind() == Warning.Kind.UNCONNECTED_INPUT)
                         .count(),
                 cycles);
-        list = List.copyOf(all);
-
-        for (int index : uncertain) {
-            doubt(Allowance.NEVER_ENTERED, index);
-            NEEDING_ENTRIES.forEach(kind -> doubt(kind.allowance(), index));
-        }
         doubtOpenQuestions(cycles);
-        doubtTriggers();
+        new Triggers(board).inDoubt().forEach(index -> doubt(Allowance.VACUOUS_PROPERTY, index));
         doubtTransitions();
+        return new KnownWarnings(List.copyOf(all), unjudged);
+    }
+
+    private List<Warning> warningsOf(List<Share> assumed) {
+        return Warnings.of(
+                questions.parsed(), assumed, _ -> Optional.empty(), notKept(), new Triggers(board).vacuous());
+    }
+
+    /**
+     * A warning is sure if the model has it both when all uncertain configurations are entered, and when none is. Any other is a doubt
+     * in all configurations, since one that allows it can still take it from the others.
+     */
+    private void dropThoseThatDependOnEntries(List<Warning> ifAllAreEntered) {
+        List<Warning> ifNoneIs = warningsOf(configurations()
+                .mapToObj(index -> share(board, index, board.isEntered(index), board.neverFiring(index)))
+                .toList());
+        Set<Warning> unsure = Sets.filter(
+                Sets.symmetricDifference(Set.copyOf(ifAllAreEntered), Set.copyOf(ifNoneIs)),
+                warning -> NEEDING_ENTRIES.contains(warning.kind()));
+        ifAllAreEntered.removeIf(unsure::contains);
+        unsure.stream().map(Warning::kind).distinct().forEach(kind -> doubtEverywhere(kind.allowance()));
     }
 
     /** Returns one for each configuration, with the transitions that are proved never to fire. It has a state unless it is never entered. */
@@ -93,22 +112,15 @@ final class DecidedWarnings {
                 entered ? BigInteger.ONE : BigInteger.ZERO,
                 null,
                 neverFired.stream().boxed().toList(),
-                board.ruling(new Question.NoSwitchOnlyState(configuration)).orElse(null) instanceof Ruling.Failed);
+                board.failure(new Question.NoSwitchOnlyState(configuration)).isPresent());
     }
 
     private List<UnkeptInstance> notKept() {
         return questions.all().stream()
                 .flatMap(question -> question instanceof Question.NothingToKeep keep
-                                && failure(keep).isPresent()
+                                && board.failure(keep).isPresent()
                         ? Stream.of(keep.instance())
                         : Stream.empty())
-                .toList();
-    }
-
-    private List<Boolean> vacuous() {
-        return IntStream.range(0, questions.properties().size())
-                .mapToObj(index ->
-                        isPassed(new Question.NeverTriggered(index)) && isPassed(new Question.PropertyHolds(index)))
                 .toList();
     }
 
@@ -121,16 +133,20 @@ final class DecidedWarnings {
                     return share(board, index, board.isEntered(index), unfired);
                 })
                 .toList();
-        CycleSample loops =
-                index -> failure(new Question.NoZeroTimeCycle(index)).map(DecidedWarnings::transitionsOfLoop);
+        CycleSample loops = index -> loopIn(board, index);
         return Warnings.of(questions.parsed().withProperties(_ -> false), seen, loops, List.of(), List.of()).stream()
                 .filter(warning -> warning.kind() == Warning.Kind.ZERO_TIME_CYCLE)
                 .toList();
     }
 
+    /** Answers as a {@link CycleSample} does. */
+    static Optional<List<Integer>> loopIn(Board board, int configuration) {
+        return board.failure(new Question.NoZeroTimeCycle(configuration)).map(DecidedWarnings::transitionsOfLoop);
+    }
+
     private static List<Integer> transitionsOfLoop(Ruling.Failed run) {
         return run.moves().stream()
-                .skip(run.loop())
+                .skip(Math.max(0, run.loop()))
                 .flatMap(move -> ((Move.Fire) move).transitions().stream())
                 .distinct()
                 .toList();
@@ -156,30 +172,7 @@ final class DecidedWarnings {
         }
     }
 
-    /** A property is warned of only if it is vacuous in all configurations, so one trigger or one failure settles it. */
-    private void doubtTriggers() {
-        Set<List<String>> meaningful = new HashSet<>();
-        Map<Integer, List<String>> open = new TreeMap<>();
-        for (int index = 0; index < questions.properties().size(); index++) {
-            Property property = questions.properties().get(index);
-            List<String> family = List.of(property.name(), property.family());
-            Question holds = new Question.PropertyHolds(index);
-            Question never = new Question.NeverTriggered(index);
-            if (board.ruling(never).orElse(null) instanceof Ruling.Seen
-                    || failure(holds).isPresent()) {
-                meaningful.add(family);
-            } else if (board.isOpen(never) || (isPassed(never) && board.isOpen(holds))) {
-                open.put(index, family);
-            }
-        }
-        open.values().removeAll(meaningful);
-        open.keySet()
-                .forEach(property -> configurations()
-                        .filter(questions.claim(property).scope()::judges)
-                        .forEach(index -> doubt(Allowance.VACUOUS_PROPERTY, index)));
-    }
-
-    /** The same holds for a transition. */
+    /** A transition is warned of only if it rests in all configurations, so one firing settles it. */
     private void doubtTransitions() {
         Set<List<Object>> fired = new HashSet<>();
         configurations().forEach(index -> board.fired(index).stream().forEach(one -> fired.add(declared(index, one))));
@@ -190,7 +183,13 @@ final class DecidedWarnings {
                     return IntStream.range(0, nets.get(index).transitions().size())
                             .anyMatch(one -> !never.get(one) && !fired.contains(declared(index, one)));
                 });
-        configurations().filter(_ -> anyOpen).forEach(index -> doubt(Allowance.NEVER_FIRES, index));
+        if (anyOpen || !board.trustsDeciders()) {
+            doubtEverywhere(Allowance.NEVER_FIRES);
+        }
+    }
+
+    private void doubtEverywhere(Allowance kind) {
+        configurations().forEach(index -> doubt(kind, index));
     }
 
     private List<Object> declared(int configuration, int index) {
@@ -202,14 +201,6 @@ final class DecidedWarnings {
         if (!questions.allows(kind, configuration) && !board.isNeverEntered(configuration)) {
             unjudged.put(kind, configuration);
         }
-    }
-
-    private boolean isPassed(Question question) {
-        return board.ruling(question).orElse(null) instanceof Ruling.Passed;
-    }
-
-    private Optional<Ruling.Failed> failure(Question question) {
-        return board.ruling(question).filter(Ruling.Failed.class::isInstance).map(Ruling.Failed.class::cast);
     }
 
     private IntStream configurations() {

@@ -272,12 +272,14 @@ final class DecidingDriver implements Job {
 
     private void takeCount(Result ended) {
         counted = ended;
+        if (ended instanceof Result.Complete) {
+            requireNonNull(count).whole().rulings().postTo(board.get());
+        }
         partial().ifPresent(part -> {
             Interruption.run(
                     part.metNoLimit() ? result::isDone : Interruption.after(GRACE), () -> part.postTo(board.get()));
             if (part.metNoLimit() && !outOfTime && decided().leavesQuestionsOpen()) {
-                // The board takes no failure without a trace, for one. A whole check words that itself, and finds the
-                // states stored.
+                // A denied warning may be open, for one. A whole check finds the states stored.
                 focused = part;
                 counted = null;
                 count = null;
@@ -316,9 +318,8 @@ final class DecidingDriver implements Job {
     }
 
     private boolean hasFinding() {
-        return ((deciders.areHeardOf() || deciders.haveWalked() || isResumed() || counted != null)
-                        && board.get().hasFinding())
-                || allPartials().anyMatch(PartialCount::hasFinding);
+        return (deciders.areHeardOf() || deciders.haveWalked() || isResumed() || counted != null || focused != null)
+                && board.get().hasFinding();
     }
 
     private void proceedFrom(Result.Complete complete) {
@@ -333,12 +334,10 @@ final class DecidingDriver implements Job {
             return;
         }
         deciders.takeInterim();
-        if (deciders.areHeardOf() || isResumed()) {
-            finishCounted(complete);
-        } else if (!soughtStoredProofs && mayRefuteStoredProofs(complete)) {
+        if (!deciders.areHeardOf() && !isResumed() && !soughtStoredProofs && mayRefuteStoredProofs(complete)) {
             seekStoredProofs();
         } else {
-            finish(complete);
+            finishCounted(complete);
         }
     }
 
@@ -351,12 +350,18 @@ final class DecidingDriver implements Job {
     }
 
     private void finishCounted(Result.Complete complete) {
-        finishJudged(CountAgainstProofs.join(complete, decided(), board.get()::distrustProofs));
+        WholeCount whole = requireNonNull(count).whole();
+        finishJudged(
+                board.get().trustsCounts()
+                        ? new CompleteResult(board.get(), new BuiltInProperties(parsed), whole)
+                                .result(label, complete.work().after(label.elapsed()))
+                        : new DecidedResult(label, board.get(), whole.evidence(), Map.of(), false, 0)
+                                .result("a real run contradicts the count", null));
     }
 
     /** A proof that this job has seen contradicted must not pass the same model in the next. */
     private void finishJudged(Result last) {
-        if (board.get().isContradicted() && options.reuse()) {
+        if (board.get().contradiction().isPresent() && options.reuse()) {
             var _ = runner.distrustProofs(parsed)
                     .completeOnTimeout(null, STORE_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
                     .whenComplete((_, _) -> finish(last));
@@ -463,7 +468,12 @@ final class DecidingDriver implements Job {
             shares.putAll(part.shares());
         });
         return new DecidedResult(
-                label, board.get(), found, shares, deciders.answeredFromStore(), deciders.savedMillis());
+                label,
+                board.get(),
+                CountEvidence.ofGoals(found),
+                shares,
+                deciders.answeredFromStore(),
+                deciders.savedMillis());
     }
 
     private void finish(Result last) {

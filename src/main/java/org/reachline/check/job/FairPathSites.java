@@ -1,16 +1,24 @@
 package org.reachline.check.job;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.PropertyResult;
+import org.reachline.decide.Board;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Question;
+import org.reachline.decide.Ruling;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
@@ -40,9 +48,58 @@ final class FairPathSites {
     FairPathSites(ParsedModel parsed) {
         this.parsed = parsed;
         properties = new ArrayList<>(parsed.properties());
-        anywhere = Iterables.indexOf(
-                properties,
-                property -> property.name().equals(NAME) && !property.claim().equals(Claim.Holds.ALWAYS));
+        anywhere = anywhere(parsed);
+    }
+
+    private static int anywhere(ParsedModel parsed) {
+        return Iterables.indexOf(parsed.properties(), FairPathSites::isAboutWholeGraph);
+    }
+
+    private static boolean isAboutWholeGraph(Property property) {
+        return property.name().equals(NAME)
+                && property.configuration() == null
+                && !property.claim().equals(Claim.Holds.ALWAYS);
+    }
+
+    /**
+     * Returns the configurations that may have no fair path, though that is not known. A failure of the claim about the whole graph shows
+     * only the one in which its run ends.
+     *
+     * @param sites the verdicts of a count on the claims that this class adds
+     */
+    static IntStream inDoubt(Board board, List<PropertyResult> sites) {
+        ModelQuestions questions = board.questions();
+        Optional<Ruling.Failed> failure = board.failure(new Question.PropertyHolds(anywhere(questions.parsed())));
+        if (failure.isEmpty()) {
+            return IntStream.empty();
+        }
+        Set<@Nullable String> known = new HashSet<>(Lists.transform(sites, PropertyResult::configuration));
+        for (int index = 0; index < questions.properties().size(); index++) {
+            Property local = questions.properties().get(index);
+            if (local.name().equals(NAME)
+                    && board.failure(new Question.PropertyHolds(index)).isPresent()) {
+                known.add(local.configuration());
+            }
+        }
+        Integer end = failure.orElseThrow().end(questions.model());
+        List<Configuration> nets = questions.model().configurations();
+        return IntStream.range(0, nets.size())
+                .filter(index -> !Objects.equals(end, index)
+                        && !known.contains(nets.get(index).name())
+                        && !board.isNeverEntered(index)
+                        && !questions.allows(Allowance.FAIR_PATH_EXISTS, index));
+    }
+
+    /** Whether a count's verdicts on the claims that this class adds leave nothing to tell of a failure. */
+    static boolean tellOf(Property property, Ruling.Failed failure, Model model, List<PropertyResult> sites) {
+        if (!isAboutWholeGraph(property)) {
+            return false;
+        }
+        Integer end = failure.end(model);
+        return sites.stream()
+                .anyMatch(site -> !site.holds()
+                        && (end == null
+                                || model.configurations().get(end).name().equals(site.configuration())));
     }
 
     List<Property> properties() {
@@ -83,7 +140,7 @@ final class FairPathSites {
                 claim.scope());
     }
 
-    /** Takes the verdicts on the model's properties and those of the exchange, and returns one for each of the {@link #properties}. */
+    /** Takes the verdicts on the model's properties and those of the exchange, and returns the one to word for each of the {@link #properties}. */
     List<Verdict> verdicts(List<Verdict> ofModel, Map<Integer, Verdict> exchanged) {
         List<Verdict> all = new ArrayList<>(ofModel);
         boolean alone = added().count() == 1;
@@ -91,7 +148,7 @@ final class FairPathSites {
                 all.add(alone ? ofModel.get(anywhere) : exchanged.getOrDefault(index, Verdict.UNDECIDED)));
         if (added().anyMatch(index -> fails(all.get(index)))) {
             // Its failure is told by those, which do not depend on where a trace happens to end.
-            all.set(anywhere, new Verdict(true, null, null));
+            all.set(anywhere, Verdict.UNDECIDED);
         }
         return all;
     }

@@ -205,7 +205,7 @@ final class JobDeciders {
         if (!board.get().hasFinding() && decisions.postShortestFindingTo(board.get())) {
             show();
         }
-        if (!options.failFast() || !board.get().hasFinding() || decisions.contradicted()) {
+        if (!options.failFast() || !board.get().hasFinding() || decisions.distrusted()) {
             decisions.postTo(board.get());
             show();
         }

@@ -89,6 +89,9 @@ final class JobDriver implements Job {
     /** Is null unless the job has failed at a limit, or has answered its focus. */
     private volatile @Nullable PartialCount partial;
 
+    /** Is null unless all states are counted. */
+    private volatile @Nullable WholeCount whole;
+
     private volatile boolean ranOutOfHeap;
 
     /** A step that ends the job is on its way, so no other need be finished. */
@@ -205,6 +208,11 @@ final class JobDriver implements Job {
     Optional<PartialCount> partial() {
         return Optional.ofNullable(partial)
                 .filter(_ -> result.getNow(null) instanceof Result.Unanswered ended && ended.status() == Status.FAILED);
+    }
+
+    /** Returns what its result rests on, which is {@link Result.Complete}. */
+    WholeCount whole() {
+        return requireNonNull(whole);
     }
 
     private void reachTimeLimit() {
@@ -372,8 +380,14 @@ final class JobDriver implements Job {
         if (second == null || !error.equals(options.timeLimitError())) {
             finish(own);
         } else {
-            var _ = second.result.thenAccept(
-                    other -> step(() -> finish(VerdictsFirst.fuller(own, other, label.elapsed()))));
+            var _ = second.result.thenAccept(other -> step(() -> {
+                if (VerdictsFirst.decidesMore(other, own)) {
+                    whole = second.whole;
+                    finish(other.labelled(work -> work.after(label.elapsed()), other.against(), other.constants()));
+                } else {
+                    finish(own);
+                }
+            }));
         }
     }
 
@@ -463,8 +477,13 @@ final class JobDriver implements Job {
             return label.unanswered(
                     Status.FAILED, focusedConclusion.limit().orElse("only a part of the model was counted"));
         }
-        return requireNonNull(conclusion)
-                .result(label, tasks.work().plus(requireNonNull(followUps).work()));
+        WholeCount count = requireNonNull(conclusion).count();
+        whole = count;
+        return CompleteResult.ofCountAlone(
+                count,
+                properties,
+                label,
+                label.timed(tasks.work().plus(requireNonNull(followUps).work())));
     }
 
     private void finish(Result last) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
@@ -129,6 +130,10 @@ final class LostEvents {
                 new TreeMap<>(Comparator.comparingInt(UndecidedProperty::configuration));
         unanswered.forEach((index, cause) -> doubts.put(new UndecidedProperty(PROPERTY, index), cause));
         return doubts;
+    }
+
+    Set<RequiredEvent> lost() {
+        return losses.stream().map(witness -> eventOf(witness.goal())).collect(Collectors.toSet());
     }
 
     /** Replays the paths, and asks for room for them. The failures, nearest first, can be had once all other traces have asked too. */

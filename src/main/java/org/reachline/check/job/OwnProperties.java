@@ -2,14 +2,13 @@ package org.reachline.check.job;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
@@ -77,31 +76,22 @@ final class OwnProperties {
         });
     }
 
-    /** Returns for each property whether it holds only because its premise never does. */
-    List<Boolean> vacuous() {
-        return Lists.transform(verdicts, Verdict::vacuous);
-    }
-
-    /** Leaves out the local properties of configurations that are not entered. Throws {@link IllegalStateException} if a trace is wrong. */
-    List<PropertyResult> results(Set<String> entered) {
-        List<PropertyResult> results = Streams.zip(
-                        properties.stream(),
-                        verdicts.stream(),
-                        (property, verdict) -> verdict.equals(Verdict.UNDECIDED) || !isJudged(property, entered)
-                                ? Optional.<PropertyResult>empty()
-                                : Optional.of(result(
-                                        property,
-                                        property.claim() instanceof Claim.LeadsTo
-                                                ? verdict.withTimesBelow(ReachableSets.LONGEST_STAY)
-                                                : verdict)))
-                .flatMap(Optional::stream)
-                .toList();
-        boolean fairPathsDecided = IntStream.range(0, properties.size())
-                .filter(index -> verdicts.get(index).equals(Verdict.UNDECIDED))
-                .mapToObj(properties::get)
-                .noneMatch(property ->
-                        property.name().equals(Allowance.FAIR_PATH_EXISTS.word()) && isJudged(property, entered));
-        return FairPathSites.joined(results, model, fairPathsDecided);
+    /**
+     * Returns them by their indexes. Leaves out those that are undecided, and the local properties of configurations that are not entered.
+     * Throws {@link IllegalStateException} if a trace is wrong.
+     */
+    NavigableMap<Integer, PropertyResult> results(Set<String> entered) {
+        NavigableMap<Integer, PropertyResult> results = new TreeMap<>();
+        for (int index = 0; index < properties.size(); index++) {
+            Property property = properties.get(index);
+            Verdict verdict = verdicts.get(index);
+            if (!verdict.equals(Verdict.UNDECIDED) && isJudged(property, entered)) {
+                boolean timed = property.claim() instanceof Claim.LeadsTo;
+                results.put(
+                        index, result(property, timed ? verdict.withTimesBelow(ReachableSets.LONGEST_STAY) : verdict));
+            }
+        }
+        return results;
     }
 
     static boolean isJudged(Property property, Set<String> entered) {

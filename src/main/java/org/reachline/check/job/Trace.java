@@ -20,6 +20,7 @@ import org.reachline.model.task.Witness;
  */
 record Trace(@Nullable Trace start, List<Counterexample.Entry> rest, long length, long characters) {
     static final Trace EMPTY = new Trace(null, List.of(), 0, 0);
+    static final Trace LEFT_OUT = new Trace(null, List.of(), Witness.MAX_MOVES + 1L, 0);
 
     /** Extends a trace that ends at the witness's entry. The switch of an exit witness is taken too. */
     Trace followedBy(Witness witness, Model model) {

@@ -25,6 +25,8 @@ final class TraceRoom {
     private final List<Trace> asking = new ArrayList<>();
     private final List<Trace> askingLast = new ArrayList<>();
     private @Nullable Set<Trace> given;
+    private long length;
+    private long characters;
 
     /** Of equally long traces, the one that asks first comes first. */
     void ask(Trace trace) {
@@ -40,16 +42,28 @@ final class TraceRoom {
 
     /** Whether the very trace that has asked is kept. */
     boolean holds(Trace trace) {
+        return given().contains(trace);
+    }
+
+    /** Gives the room away, and returns what is left of it. */
+    TraceRoom rest() {
+        var _ = given();
+        TraceRoom rest = new TraceRoom();
+        rest.length = length;
+        rest.characters = characters;
+        return rest;
+    }
+
+    private Set<Trace> given() {
         if (given == null) {
             given = shortest();
         }
-        return given.contains(trace);
+        return given;
     }
 
     private Set<Trace> shortest() {
         Set<Trace> kept = Sets.newIdentityHashSet();
-        long length = 0;
-        long characters = 0;
+
         asking.sort(Comparator.comparingLong(Trace::length));
         askingLast.sort(Comparator.comparingLong(Trace::length));
         for (Trace trace : Iterables.concat(asking, askingLast)) {

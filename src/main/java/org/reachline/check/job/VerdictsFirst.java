@@ -1,6 +1,5 @@
 package org.reachline.check.job;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,14 +66,12 @@ final class VerdictsFirst implements TaskRunner {
         }
     }
 
-    /** Returns the result of a job at its time limit, or else the second driver's, if that agrees with it and decides more. */
-    static Result fuller(Result late, Result early, Duration elapsed) {
-        boolean decidesMore = late instanceof Result.Complete known
+    /** Whether the second driver's result agrees with that of the job at its time limit, and decides more. */
+    static boolean decidesMore(Result early, Result late) {
+        return late instanceof Result.Complete known
                 ? (early instanceof Result.Complete other && extendsVerdicts(known, other))
-                : (late instanceof Result.Unanswered && !(early instanceof Result.Unanswered));
-        return decidesMore && (early instanceof Result.Complete || early instanceof Result.Stopped)
-                ? early.labelled(work -> work.after(elapsed), early.against(), early.constants())
-                : late;
+                : (late instanceof Result.Unanswered
+                        && (early instanceof Result.Complete || early instanceof Result.Stopped));
     }
 
     private static boolean extendsVerdicts(Result.Complete known, Result.Complete other) {

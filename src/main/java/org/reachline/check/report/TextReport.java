@@ -111,9 +111,7 @@ public final class TextReport {
         }
         addCounterexamples(result);
         addWarnings(result.warnings());
-        if (result instanceof Result.Decided decided) {
-            addLimitsOfProofs(decided);
-        }
+        addLimitsOfProofs(result);
     }
 
     private void addConditions(Result result) {
@@ -135,16 +133,21 @@ public final class TextReport {
         };
     }
 
-    private void addLimitsOfProofs(Result.Decided result) {
-        List<String> places = result.configurations().stream()
-                .flatMap(row -> row.notShownBounded().stream())
-                .distinct()
-                .toList();
+    private void addLimitsOfProofs(Result.Judged result) {
+        List<String> places = result instanceof Result.Decided decided
+                ? decided.configurations().stream()
+                        .flatMap(row -> row.notShownBounded().stream())
+                        .distinct()
+                        .toList()
+                : List.of();
         if (!places.isEmpty() || !result.unjudgedWarnings().isEmpty()) {
             lines.add("");
         }
         if (!result.unjudgedWarnings().isEmpty()) {
-            lines.add("  Warnings that only a count can settle: " + String.join(", ", result.unjudgedWarnings()));
+            lines.add((result instanceof Result.Decided
+                            ? "  Warnings that only a count can settle: "
+                            : "  Warnings that are not settled: ")
+                    + String.join(", ", result.unjudgedWarnings()));
         }
         if (!places.isEmpty()) {
             lines.add("  Places that were not shown to be bounded: " + Wording.some(places));

@@ -47,7 +47,7 @@ final class ReportedVerdicts implements VerdictLog {
     @Override
     public void show(VerdictsSoFar known, Decisions news) {
         List<Packed> rulings =
-                local || (news.rulings().isEmpty() && !news.contradicted()) ? List.of() : List.of(Packed.ofValue(news));
+                local || (news.rulings().isEmpty() && !news.distrusted()) ? List.of() : List.of(Packed.ofValue(news));
         whileDriven.execute(() -> {
             bytes += Packed.sizeOf(rulings);
             if (bytes <= MOST_BYTES) {

@@ -2,8 +2,11 @@ package org.reachline.model.language;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -13,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -98,7 +102,7 @@ final class Selection {
                 whole.droppedInvariants(),
                 whole.bases(),
                 whole.guardHashes(),
-                rules(waivers),
+                rules(waivers, properties),
                 properties,
                 whole.outputReadings(),
                 whole.assumptions(),
@@ -223,7 +227,20 @@ final class Selection {
         }
     }
 
-    private FindingRules rules(SetMultimap<Allowance, String> waivers) {
+    /** A property is vacuous only if it is so in all configurations, which a check of some of them cannot tell. */
+    private Stream<String> unjudgedTriggers(List<Property> kept) {
+        Function<Property, List<String>> family = property -> List.of(property.name(), property.family());
+        Multiset<List<String>> left = HashMultiset.create(Lists.transform(whole.properties(), family::apply));
+        kept.forEach(property -> left.remove(family.apply(property)));
+        return kept.stream()
+                .filter(property -> property.claim().canBeVacuous()
+                        && left.contains(family.apply(property))
+                        && !whole.findingRules().allows(Allowance.VACUOUS_PROPERTY))
+                .map(property -> FindingRules.triggerOf(property.name()))
+                .distinct();
+    }
+
+    private FindingRules rules(SetMultimap<Allowance, String> waivers, List<Property> kept) {
         FindingRules own = whole.findingRules();
         ImmutableSetMultimap<Allowance, String> waivedIn = ImmutableSetMultimap.<Allowance, String>builder()
                 .putAll(own.waivedIn())
@@ -242,6 +259,7 @@ final class Selection {
                 requirements.add(requirement);
             }
         });
+        unjudgedTriggers(kept).forEach(requirements::add);
         return new FindingRules(
                 Sets.immutableEnumSet(Sets.union(own.waived(), nowhere)),
                 waivedIn,

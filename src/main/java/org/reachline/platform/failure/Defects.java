@@ -20,22 +20,27 @@ public final class Defects {
 
     private Defects() {}
 
-    /** Takes note of a failure of some work, unless a limit, a disk, a link or an order to stop explains it.  */
+    /** Takes note of a failure of some work, if it {@link #isOne is a defect}. */
     public static void note(String what, Throwable failure) {
-        switch (Completions.unwrap(failure)) {
+        if (isOne(failure)) {
+            Throwable defect = Completions.unwrap(failure);
+            LoggerFactory.getLogger(Defects.class).error("Internal error in {}", what, defect);
+            var _ = FIRST.offer(defect);
+        }
+    }
+
+    /** Whether no limit, disk, link or order to stop explains a failure. */
+    public static boolean isOne(Throwable failure) {
+        return switch (Completions.unwrap(failure)) {
             case NoVerdictException _,
                     OrdinaryFault _,
                     OutOfMemoryError _,
                     IOException _,
                     UncheckedIOException _,
                     CancellationException _,
-                    RejectedExecutionException _ -> {}
-            case Throwable defect -> {
-                LoggerFactory.getLogger(Defects.class).error("Internal error in {}", what, defect);
-                var _ = FIRST.offer(defect);
-            }
-        }
-        ;
+                    RejectedExecutionException _ -> false;
+            default -> true;
+        };
     }
 
     /** Returns the first few since the last call. */

@@ -244,7 +244,8 @@ public final class Warnings {
                     entered.stream().filter(property.claim().scope()::judges).toList();
             if (!where.isEmpty() && !vacuous.get(index)) {
                 meaningful.add(family);
-            } else if (where.stream().anyMatch(net -> judges(Kind.VACUOUS_PROPERTY, net))) {
+            } else if (where.stream().anyMatch(net -> judges(Kind.VACUOUS_PROPERTY, net))
+                    && rules.judgesTriggerOf(property.name())) {
                 suspects.computeIfAbsent(family, _ -> new ArrayList<>()).add(property);
             }
         }

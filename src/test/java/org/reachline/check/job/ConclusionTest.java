@@ -153,8 +153,7 @@ final class ConclusionTest {
                 allow no_time_lock
                 """);
 
-        Result.Complete result = Interruption.call(
-                () -> true, () -> conclusion.result(JobLabel.of("model", "job", Duration.ZERO), Work.NONE));
+        Result.Complete result = Interruption.call(() -> true, () -> resultOf(conclusion));
 
         assertThat(result.warnings()).extracting(Warning::kind).contains(Warning.Kind.ZERO_TIME_CYCLE);
     }
@@ -169,9 +168,7 @@ final class ConclusionTest {
         followUps.abandon("the time limit has passed");
 
         assertThat(runner.ready(_ -> true)).isEmpty();
-        assertThat(conclusion
-                        .result(JobLabel.of("model", "job", Duration.ZERO), Work.NONE)
-                        .undecided())
+        assertThat(resultOf(conclusion).undecided())
                 .isNotEmpty()
                 .allMatch(open -> open.message().contains("the time limit has passed"));
     }
@@ -385,5 +382,13 @@ final class ConclusionTest {
                         Source.EXPLORED,
                         List.of()));
         return new Conclusion(parsed, properties, agenda, agenda.cover().orElseThrow());
+    }
+
+    static Result.Complete resultOf(Conclusion conclusion) {
+        WholeCount count = conclusion.count();
+        JobLabel label = JobLabel.of("model", "job", Duration.ZERO);
+        BuiltInProperties builtIn = Interruption.shielded(
+                () -> new BuiltInProperties(count.rulings().questions().parsed()));
+        return CompleteResult.ofCountAlone(count, builtIn, label, label.timed(Work.NONE));
     }
 }

@@ -72,7 +72,7 @@ class CountFocusTest {
         assertThat(result.properties())
                 .filteredOn(one -> one.name().equals("left"))
                 .singleElement()
-                .returns(PartialCount.HOW, PropertyResult::provedBy)
+                .returns(CountRulings.HOW, PropertyResult::provedBy)
                 .satisfies(one -> assertThat(one.value()).isEqualTo(60));
     }
 
@@ -199,12 +199,11 @@ class CountFocusTest {
                     count(parsed, focusOn(parsed, asked), runner).partial().orElseThrow();
             Board board = new Board(new ModelQuestions(parsed));
             partial.postTo(board);
-            Result.Decided decided =
-                    new DecidedResult(label(), board, partial.found(), partial.shares(), false, 0).result("open", null);
+            Result.Decided decided = new DecidedResult(
+                            label(), board, CountEvidence.ofGoals(partial.found()), partial.shares(), false, 0)
+                    .result("open", null);
 
-            assertThat(CountAgainstProofs.differences(whole, decided))
-                    .as("seed %d", seed)
-                    .isEmpty();
+            new ExactAnswer(parsed, whole).assertAgreesWith(decided, "seed " + seed);
             assertThat(IntStream.range(0, parsed.properties().size()))
                     .filteredOn(index ->
                             board.ruling(new Question.PropertyHolds(index)).isPresent())

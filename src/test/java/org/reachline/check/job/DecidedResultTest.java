@@ -51,7 +51,8 @@ class DecidedResultTest {
             new ListingDecider().decide(found, Resources.of(1, 0));
             Board received = new Board(found.questions());
             Cbor.read(Cbor.write(Decisions.of(found)), Decisions.class).postTo(received);
-            DecidedResult proofs = new DecidedResult(LABEL, received, Map.of(), Map.of(), false, 0);
+            DecidedResult proofs =
+                    new DecidedResult(LABEL, received, CountEvidence.ofGoals(Map.of()), Map.of(), false, 0);
             Result.Decided decided = proofs.result("open", null);
 
             assertThat(Findings.of(decided))
@@ -67,7 +68,7 @@ class DecidedResultTest {
             assertThat(decided.properties()).allMatch(property -> property.provedBy() != null);
             assertThat(Json.read(Json.write(decided).getBytes(UTF_8), Result.class))
                     .isEqualTo(decided);
-            assertThat(CountAgainstProofs.join(counted, proofs, () -> {})).isEqualTo(counted);
+            new ExactAnswer(parsed, counted).assertAgreesWith(decided, "seed " + seed);
         }
     }
 
@@ -84,9 +85,7 @@ class DecidedResultTest {
             CheckOptions tight =
                     new CheckOptions(false, CheckOptions.Method.AUTO, 0, Math.max(1, largest - 1), false, 5_000);
             if (check(parsed, tight) instanceof Result.Decided decided) {
-                assertThat(CountAgainstProofs.differences(counted, decided))
-                        .as("seed %s", seed)
-                        .isEmpty();
+                new ExactAnswer(parsed, counted).assertAgreesWith(decided, "seed " + seed);
                 finished += (int) decided.configurations().stream()
                         .filter(row -> row.surelyEntered() && row.states() != null)
                         .count();
@@ -116,7 +115,12 @@ class DecidedResultTest {
     void anEmptyBoardPassesNothingThatNeedsStates() {
         ParsedModel parsed = ModelReader.parse(Models.sources(Models.PUSHER));
         Result.Decided decided = new DecidedResult(
-                        LABEL, new Board(new ModelQuestions(parsed)), Map.of(), Map.of(), false, 0)
+                        LABEL,
+                        new Board(new ModelQuestions(parsed)),
+                        CountEvidence.ofGoals(Map.of()),
+                        Map.of(),
+                        false,
+                        0)
                 .result("open", null);
 
         assertThat(decided.deadlock()).isNull();

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +52,7 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Verdict;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.failure.Defects;
@@ -126,7 +129,7 @@ class DecidingDriverTest {
 
     @Test
     void whatTheDecidersLeaveOpenIsCounted() {
-        assertThat(proofOfBack(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES))).isEqualTo(PartialCount.HOW);
+        assertThat(proofOfBack(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES))).isEqualTo(CountRulings.HOW);
         assertThat(check(SOUND.replace("30, 41", "30, 42"), VERDICTS_ONLY).status())
                 .isEqualTo(Status.COMPLETE);
     }
@@ -154,6 +157,19 @@ class DecidingDriverTest {
                         .status())
                 .isEqualTo(Status.DECIDED);
         assertThat(Defects.drain()).hasSize(1);
+    }
+
+    @Test
+    void aDeciderWhoseRunDoesNotReplayLosesItsPasses() {
+        Decider astray = (board, _) -> {
+            board.pass(BACK, new Ruling.Passed("wrongly", 55L, null));
+            board.fail(new Question.InvariantHolds(0, 0), new Ruling.Failed("wrongly", List.of()));
+        };
+
+        assertThat(Findings.of(check(LATE, VERDICTS_ONLY, ALL_BUT_PROPERTIES, astray)))
+                .extracting(Finding::name)
+                .containsExactly("press.back in Day");
+        assertThat(Defects.drain()).isNotEmpty();
     }
 
     @Test
@@ -218,7 +234,7 @@ class DecidingDriverTest {
     @Test
     void whatDecidersLeftOpenForLackOfMemoryIsTriedAgainByTheNextCheck() {
         assertThat(proofOfBack(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, boundWithMemory(Long.MAX_VALUE / 2))))
-                .isEqualTo(PartialCount.HOW);
+                .isEqualTo(CountRulings.HOW);
 
         assertThat(proofOfBack(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, boundWithMemory(1))))
                 .isEqualTo("by hand");
@@ -342,6 +358,33 @@ class DecidingDriverTest {
                 check(SOUND, VERDICTS_ONLY, (board, _) -> board.pass(BACK, new Ruling.Passed("wrongly", 59L, null)));
 
         assertThat(((Result.Complete) result).properties().getLast().value()).isEqualTo(60);
+        assertThat(((Result.Complete) result).undecided())
+                .singleElement()
+                .asString()
+                .contains("contradict", "press.back");
+        assertThat(ExitCode.of(result)).isEqualTo(ExitCode.NO_VERDICT);
+        assertThat(Defects.drain()).hasSize(1);
+    }
+
+    @Test
+    void aRunThatContradictsACountStandsAndNothingPasses() {
+        ScriptedRunner counts = new ScriptedRunner(
+                0,
+                task -> ExchangedClaimsTest.judged(task)
+                        .withVerdicts(Lists.transform(task.claims(), _ -> new Verdict(true, BigInteger.TEN, null))));
+        TaskRunner wrong = (task, options) -> {
+            TaskRun run = counts.start(task, options);
+            counts.answerAll(_ -> true);
+            return run;
+        };
+
+        Result.Decided result =
+                (Result.Decided) start(LATE, VERDICTS_ONLY, Duration.ofDays(1), Store.NONE, wrong, LATE_RUN)
+                        .result()
+                        .join();
+
+        assertThat(Findings.of(result)).extracting(Finding::name).containsExactly("press.back in Day");
+        assertThat(result.undecidedNames()).contains("verdict (internal error)", "Day.press.single");
         assertThat(Defects.drain()).hasSize(1);
     }
 

@@ -64,7 +64,7 @@ final class InterruptionTest {
     private static boolean isMakingTheResult() {
         return StackWalker.getInstance()
                 .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(Conclusion.class.getName())
-                        && frame.getMethodName().equals("result")));
+                        && frame.getMethodName().equals("count")));
     }
 
     @ParameterizedTest

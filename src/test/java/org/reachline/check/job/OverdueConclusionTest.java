@@ -2,7 +2,6 @@ package org.reachline.check.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Result;
@@ -12,7 +11,6 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Witness;
-import org.reachline.model.task.Work;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.testing.Models;
 
@@ -68,6 +66,6 @@ final class OverdueConclusionTest {
             new FollowUps(late::nextQuestions, runner, CheckOptions.DEFAULT, Runnable::run).abandon("it is too late");
             return late;
         });
-        return conclusion.result(JobLabel.of("model", "job", Duration.ZERO), Work.NONE);
+        return ConclusionTest.resultOf(conclusion);
     }
 }

@@ -32,7 +32,7 @@ final class OwnPropertiesInterruptionTest {
                         Map.of(),
                         new TraceRoom(),
                         true)
-                .results(Set.of());
+                .results(Set.of()).values().stream().toList();
 
         assertThat(worded.get())
                 .allSatisfy(result -> assertThat(result.message()).contains("Likely cause"));
@@ -76,7 +76,7 @@ final class OwnPropertiesInterruptionTest {
                                     Map.of(),
                                     new TraceRoom(),
                                     true)
-                            .results(Set.of()));
+                            .results(Set.of()).values().stream().toList());
 
             assertThat(results.getFirst().holds()).isFalse();
             assertThat(results.getFirst().message()).contains("need not come at all");

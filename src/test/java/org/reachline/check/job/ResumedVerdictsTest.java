@@ -82,7 +82,7 @@ class ResumedVerdictsTest {
 
     @Test
     void proofsThatWereShownAndThenDistrustedDoNotComeBack() {
-        showInTurn(SOUND, ALL_BUT_PROPERTIES, BOUND, (board, _) -> board.distrustProofs());
+        showInTurn(SOUND, ALL_BUT_PROPERTIES, BOUND, (board, _) -> board.distrustDeciders());
 
         assertThat(resume(SOUND, VERDICTS_ONLY.within(1_000)).undecided()).isNotEmpty();
     }

@@ -165,7 +165,7 @@ class DecidingTasksTest {
                         () -> driver.verdictLog()
                                 .show(
                                         new VerdictsSoFar(0, 1, 9, List.of(), List.of("takt")),
-                                        new Decisions(Map.of(), List.of(), Map.of(), Map.of(), 9, false)));
+                                        new Decisions(Map.of(), List.of(), Map.of(), Map.of(), 9, false, null)));
             }
         }
         cluster.finish(HOUR_MILLIS);

@@ -175,7 +175,7 @@ class ShownVerdictsTest {
         logOf(driver)
                 .show(
                         new VerdictsSoFar(question + 1, 0, 9, List.of(), List.of()),
-                        new Decisions(Map.of(question, pass), List.of(), Map.of(), Map.of(), 9, false));
+                        new Decisions(Map.of(question, pass), List.of(), Map.of(), Map.of(), 9, false, null));
     }
 
     private static List<Integer> inheritedBy(SimulatedNode driver) {

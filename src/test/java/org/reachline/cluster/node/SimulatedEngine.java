@@ -212,6 +212,7 @@ final class SimulatedEngine implements Engine {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 work,
                 null,
                 Map.of(),

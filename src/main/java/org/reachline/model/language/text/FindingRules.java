@@ -123,6 +123,15 @@ public record FindingRules(
                 && (leftOut == null || !leftOut.deadlocks().contains(configuration));
     }
 
+    /** Returns the name under which {@code --only} leaves out whether a property is vacuous. */
+    public static String triggerOf(String property) {
+        return Allowance.VACUOUS_PROPERTY.word() + " " + property;
+    }
+
+    public boolean judgesTriggerOf(String property) {
+        return leftOut == null || !leftOut.requirements().contains(triggerOf(property));
+    }
+
     public boolean allowsNeverFiring(Transition transition) {
         return mayNeverFire.contains(new DeclaredTransition(transition.name(), transition.location()));
     }

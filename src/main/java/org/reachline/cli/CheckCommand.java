@@ -47,7 +47,7 @@ final class CheckCommand implements Callable<Integer> {
         checkArgument(
                 !revisions.isConfined() || !reporting.newOnly(),
                 "--new-only vouches for every requirement, so it refuses --only");
-        Sources old = revisions.old();
+        Sources old = revisions.old(models);
         checkArgument(old != null || !reporting.newOnly(), "--new-only needs --against");
         try (Checks checks = venue.open(options, old)) {
             List<Variant> variants = revisions.variants(models, checks::collect);

@@ -40,6 +40,7 @@ import org.reachline.cli.option.ResourceLimits;
 import org.reachline.cli.output.ExportOutputs;
 import org.reachline.cli.output.ProgressLine;
 import org.reachline.cluster.web.ClusterClient;
+import org.reachline.model.language.Libraries;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
@@ -173,7 +174,7 @@ final class ExportCommand implements Callable<Integer> {
     private Checked check(Path file, GraphVenue graphs, CheckOptions options) {
         return check(
                 file.toString(),
-                checks -> constants.addTo(blocks.addTo(checks.collect(file, blocks.libraries()))),
+                checks -> constants.addTo(blocks.addTo(checks.collect(file, new Libraries(blocks.libraries())))),
                 graphs,
                 options);
     }

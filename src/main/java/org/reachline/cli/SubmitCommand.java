@@ -51,7 +51,7 @@ final class SubmitCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         CheckOptions options = flags.options();
         List<Path> models = revisions.files(spec.commandLine().getErr());
-        Sources old = revisions.old();
+        Sources old = revisions.old(models);
         List<Variant> variants = revisions.variants(models, Sources::collectUpToFault);
         try (ClusterClient client = connection.open();
                 Submitter submitter = new Submitter(client, options, old)) {

@@ -111,6 +111,22 @@ class MorningTest {
                         "fills", List.of("an urgent switch to Night newly ends the wait of property fills in Day")));
     }
 
+    @Test
+    void newOnlyPassesNoJobThatWasComparedWithNothing() throws IOException {
+        Path model = write(
+                "alone/main.tnces",
+                "module Lamp { place lit = 1  transition blink : lit[1, 1] -> lit } configuration A { instance lamp : Lamp }");
+        Path junit = folder.resolve("alone.xml");
+        String job = run("submit", "--cluster", model).expect(0).out().strip();
+
+        run("result", "--cluster", "--wait", job).expect(0);
+        assertThat(run("result", "--cluster", "--new-only", "--junit", junit, job)
+                        .expect(3)
+                        .err())
+                .contains("submitted with --against");
+        assertThat(junit).content().contains("new findings", "<error");
+    }
+
     @ParameterizedTest
     @CsvSource({"--data, --method=auto", "--cluster, --method=auto", "--cluster, --no-reuse"})
     void findingsAreNewKnownOrUnchecked(String venue, String method) {

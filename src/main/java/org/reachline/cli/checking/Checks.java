@@ -2,9 +2,9 @@ package org.reachline.cli.checking;
 
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.reachline.model.language.Libraries;
 import org.reachline.model.language.Sources;
 
 /** Checks models side by side, with the same options. */
@@ -13,7 +13,7 @@ public interface Checks extends AutoCloseable {
     Ticket start(String name, Supplier<Sources> files);
 
     /** Reads a model's files as these checks need them. */
-    Sources collect(Path model, List<Path> libraries);
+    Sources collect(Path model, Libraries libraries);
 
     /** Returns the web page that shows these checks, if there is one. */
     default Optional<URI> page() {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -17,6 +16,7 @@ import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.cluster.web.ClusterClient;
+import org.reachline.model.language.Libraries;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
@@ -52,7 +52,7 @@ final class ClusterChecks implements Checks {
     }
 
     @Override
-    public Sources collect(Path model, List<Path> libraries) {
+    public Sources collect(Path model, Libraries libraries) {
         return Sources.collectUpToFault(model, libraries);
     }
 

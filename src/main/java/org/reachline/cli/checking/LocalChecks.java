@@ -8,7 +8,6 @@ import com.google.common.base.Suppliers;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
@@ -23,6 +22,7 @@ import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.language.Libraries;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
@@ -135,7 +135,7 @@ final class LocalChecks implements Checks {
     }
 
     @Override
-    public Sources collect(Path model, List<Path> libraries) {
+    public Sources collect(Path model, Libraries libraries) {
         return Sources.collect(model, libraries);
     }
 

@@ -30,7 +30,7 @@ final class BlockCollector {
         SourceFile load(Path path) throws IOException;
     }
 
-    BlockCollector(SourceFile controller, List<Path> libraries, Loader loader, Map<String, String> links) {
+    BlockCollector(SourceFile controller, Libraries libraries, Loader loader, Map<String, String> links) {
         this.loader = loader;
         this.links = links;
         search = new BlockTypeSearch(Path.of(controller.name()), libraries);

@@ -149,7 +149,7 @@ final class BlockFiles implements TypeFiles {
                 .toList();
     }
 
-    private XmlNode rootOf(SourceFile file) {
+    XmlNode rootOf(SourceFile file) {
         return roots.computeIfAbsent(file.name(), _ -> FileSchema.checked(file.blockXml()));
     }
 }

@@ -1,5 +1,7 @@
 package org.reachline.model.language;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Joiner;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
@@ -58,10 +60,22 @@ final class BlockTypeSearch {
     /** The files in each place to look, by their types' names. */
     private final List<Supplier<ListMultimap<String, Path>>> places = new ArrayList<>();
 
-    BlockTypeSearch(Path controller, List<Path> libraries) {
+    BlockTypeSearch(Path controller, Libraries libraries) {
         places.add(() -> filesBeside(controller));
-        libraries.forEach(library -> places.add(Suppliers.memoize(() -> list(library, DEEPEST, Integer.MAX_VALUE))));
-        places.add(Suppliers.memoize(() -> list(folderOf(controller), DEEPEST, MOST_OWN_ENTRIES)));
+        libraries
+                .folders()
+                .forEach(library -> addPlace(library, Integer.MAX_VALUE, libraries.hiddenBelow(library, controller)));
+        addPlace(folderOf(controller), MOST_OWN_ENTRIES, libraries.hiddenBelow(folderOf(controller), controller));
+        if (!libraries.borrowed().isEmpty()) {
+            // The model may have the same types in a folder of another name.
+            Path checkout = requireNonNull(libraries.checkouts()).own();
+            addPlace(checkout, MOST_OWN_ENTRIES, libraries.hiddenBelow(checkout, controller));
+            libraries.borrowed().forEach(library -> addPlace(library, Integer.MAX_VALUE, _ -> false));
+        }
+    }
+
+    private void addPlace(Path folder, int mostEntries, Predicate<Path> skipped) {
+        places.add(Suppliers.memoize(() -> list(folder, DEEPEST, mostEntries, skipped)));
     }
 
     /** Takes the element that names a type. Throws {@link IOException} if different files are equally good. */
@@ -237,7 +251,7 @@ final class BlockTypeSearch {
     }
 
     private ListMultimap<String, Path> filesBeside(Path file) {
-        return beside.computeIfAbsent(folderOf(file), folder -> list(folder, 1, Integer.MAX_VALUE));
+        return beside.computeIfAbsent(folderOf(file), folder -> list(folder, 1, Integer.MAX_VALUE, _ -> false));
     }
 
     private static Path folderOf(Path file) {
@@ -245,7 +259,7 @@ final class BlockTypeSearch {
     }
 
     /** It passes over what is hidden or cannot be read. */
-    private static ListMultimap<String, Path> list(Path folder, int depth, int mostEntries) {
+    private static ListMultimap<String, Path> list(Path folder, int depth, int mostEntries, Predicate<Path> skipped) {
         List<Path> files = new ArrayList<>();
         try {
             Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), depth, new SimpleFileVisitor<>() {
@@ -255,12 +269,12 @@ final class BlockTypeSearch {
                 public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes) {
                     boolean hidden = !inner.equals(folder)
                             && String.valueOf(inner.getFileName()).startsWith(".");
-                    return hidden ? FileVisitResult.SKIP_SUBTREE : next();
+                    return hidden || skipped.test(inner) ? FileVisitResult.SKIP_SUBTREE : next();
                 }
 
                 @Override
                 public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-                    if (attributes.isRegularFile()) {
+                    if (attributes.isRegularFile() && !skipped.test(file)) {
                         files.add(file);
                     }
                     return next();

@@ -31,7 +31,7 @@ public record ControllerSettings(Map<String, Values> variables, BlockOptions opt
         Map<String, ControllerSettings> all = new LinkedHashMap<>();
         BiConsumer<SourceFile, List<String>> reader = (file, lines) -> {
             BlockOptions options = new BlockOptions(lines);
-            Controller controller = Controller.of(file.blockXml(), blocks, options);
+            Controller controller = Controller.of(blocks.rootOf(file), blocks, options);
             all.put(controller.name(), new ControllerSettings(variablesOf(controller), options));
         };
         if (files.main().isFunctionBlock()) {

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -45,9 +44,9 @@ final class SourceCollector {
     private final Queue<Visit> laterVisits = new ArrayDeque<>();
     private final LimitedTotal storedBytes = new LimitedTotal(Limit.STORED_BYTES);
 
-    private final List<Path> libraries;
+    private final Libraries libraries;
 
-    SourceCollector(List<Path> libraries) {
+    SourceCollector(Libraries libraries) {
         this.libraries = libraries;
     }
 

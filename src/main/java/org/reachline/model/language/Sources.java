@@ -137,6 +137,10 @@ public record Sources(
 
     /** The libraries are folders with types of IEC 61499. */
     public static Sources collectUpToFault(Path main, List<Path> libraries) {
+        return collectUpToFault(main, new Libraries(libraries));
+    }
+
+    public static Sources collectUpToFault(Path main, Libraries libraries) {
         return new SourceCollector(libraries).collectUpToFault(main);
     }
 
@@ -147,6 +151,10 @@ public record Sources(
 
     /** The libraries are folders with types of IEC 61499. */
     public static Sources collect(Path main, List<Path> libraries) {
+        return collect(main, new Libraries(libraries));
+    }
+
+    public static Sources collect(Path main, Libraries libraries) {
         return new SourceCollector(libraries).collect(main);
     }
 

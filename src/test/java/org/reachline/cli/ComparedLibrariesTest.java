@@ -1,0 +1,98 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each of two models that are compared is read with its own types. The revision's type counts too far. */
+final class ComparedLibrariesTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # the revision | its types      | the old model  | its types      | libraries
+            new            | new/types      | old            | old/types      | new/types
+            new            | new/types      | old            | old/types      | old/types
+            new            | new/types      | old            | old/types      | old/types new/types
+            new            | new/types      | old            | old/types      | .
+            new/plc        | new/types      | old/plc        | old/types      | new/types
+            new/plc        | new/types      | old/plc        | old/types      | new
+            new/plc        | new/types      | old/plc        | old/blocks     | new/types
+            new/plc        | new/types      | old/control    | old/types      | new/types
+            work           | work/types     | work/old       | work/old/types | work/types
+            work           | work/types     | work/old       | work/old/types | work
+            work           | work/types     | work/old       | work/old/types |
+            work/plc       | work/types     | work/old/plc   | work/old/types | work/types
+            work/plc       | work/types     | work/old/plc   | work/old/types | .
+            work/next      | work/next/types| work           | work/types     | work/types
+            """)
+    void neitherModelGetsTheTypesOfTheOther(
+            String revision, String types, String old, String oldTypes, @Nullable String libraries) throws IOException {
+        writeType(types, 6);
+        writeType(oldTypes, 3);
+
+        assertThat(compare(1, revision, old, libraries)).contains("NEW: Line.fits");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shared", "new/vendor"})
+    void aLibraryThatExistsOnceServesBoth(String library) throws IOException {
+        writeType(library, 3);
+
+        assertThat(compare(0, "new", "old", library)).contains("nothing new");
+    }
+
+    @Test
+    void aTypeThatTheRevisionLacksIsNotTakenFromAnOldModelInItsFolder() throws IOException {
+        writeType("work/old/types", 3);
+
+        assertThat(compare(2, "work", "work/old", null)).contains("Tally");
+    }
+
+    private void writeType(String where, int limit) throws IOException {
+        new BlockXml("Tally")
+                .in("PART")
+                .vars("Output", "N INT")
+                .on("PART", "N := (N + 1) MOD %s;".formatted(limit + 1))
+                .write(Files.createDirectories(folder.resolve(where)), "fbt");
+    }
+
+    private String compare(int exitCode, String revision, String old, @Nullable String libraries) throws IOException {
+        List<String> options = new ArrayList<>(List.of(
+                writeModel(revision).toString(),
+                "--new-only",
+                "--against",
+                writeModel(old).toString()));
+        if (libraries != null) {
+            Splitter.on(' ').split(libraries).forEach(library -> options.add("--library=" + folder.resolve(library)));
+        }
+        return new BlockCommands(folder).check(exitCode, options.toArray());
+    }
+
+    private Path writeModel(String where) throws IOException {
+        Path own = Files.createDirectories(folder.resolve(where));
+        Files.writeString(own.resolve("Counter.fbt"), """
+                <FBType Name="Counter"><InterfaceList><EventInputs><Event Name="PART"/></EventInputs></InterfaceList>
+                <FBNetwork><FB Name="tally" Type="Tally"/>
+                <EventConnections><Connection Source="PART" Destination="tally.PART"/></EventConnections></FBNetwork></FBType>
+                """);
+        return Files.writeString(own.resolve("main.tnces"), """
+                import "Counter.fbt"
+                module Feeder { output event seen = feed  place gap = 1  transition feed : gap[1, 1] -> gap }
+                configuration Line { instance feeder : Feeder  instance plc : Counter  connect feeder.seen -> plc.PART
+                  invariant fits : plc.tally.N <= 3 }
+                """);
+    }
+}

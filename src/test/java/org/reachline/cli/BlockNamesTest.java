@@ -97,13 +97,33 @@ class BlockNamesTest {
 
     @Test
     void onlyAFurtherEventIsANewCycleInNoTimeAndNotAnotherReactionToAnOldOne() throws IOException {
-        Path old = lamp("old", "Off", "PRESS", "On");
+        Path old = withButton(lamp("old", "Off", "PRESS", "On"), "room.PRESS");
 
-        assertThat(commands.check(0, lamp("edited", "On", "PRESS", "On"), "--against", old, "--new-only"))
+        assertThat(commands.check(
+                        0,
+                        withButton(lamp("edited", "On", "PRESS", "On"), "room.PRESS"),
+                        "--against",
+                        old,
+                        "--new-only"))
                 .contains("added the reaction PRESS");
-        assertThat(commands.check(3, lamp("wider", "On", "TEST", "On"), "--against", old, "--new-only"))
-                .contains("Checks less: Room: TEST can newly repeat in no time in main If that")
+        assertThat(commands.check(
+                        3,
+                        withButton(lamp("wider", "On", "TEST", "On"), "room.PRESS, room.TEST"),
+                        "--against",
+                        old,
+                        "--new-only"))
+                .contains("Checks less: room: TEST can newly repeat in no time in A If that")
                 .doesNotContain("~");
+    }
+
+    /** Writes a plant whose button may be pressed again and again in no time. */
+    private static Path withButton(Path room, String inputs) throws IOException {
+        return Files.writeString(room.resolveSibling("main.tnces"), """
+                import "Room.fbt"  unit 1ms
+                module Button { input condition idle  output event pressed = press  place up = 1  anytime transition press : up -> up when idle }
+                configuration A { instance button : Button  instance room : Room  connect room.idle -> button.idle  connect button.pressed -> %s }
+                allow no_standstill
+                """.formatted(inputs));
     }
 
     /** Writes a controller with a timer, whose lamp has one ECC transition beside its usual ones. */

@@ -89,6 +89,11 @@ final class CheckedModel {
                 .of(requireNonNull(outline().switches.get().get(change.name())).guard());
     }
 
+    /** Whether it is a controller without a plant. Its unit then follows from its timers, and its environment takes no time. */
+    boolean isControllerAlone() {
+        return controllers.values().stream().anyMatch(ControllerSettings::isAlone);
+    }
+
     Model model() {
         return parsed.model();
     }

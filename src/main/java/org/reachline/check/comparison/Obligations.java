@@ -50,8 +50,8 @@ final class Obligations {
                     /* idle lines: findings */ var _,
                     /* unread tool data: undecided */ var _) ->
                 new ObligationSet(Streams.concat(
-                        // Bounds are compared as numbers of units.
-                        Stream.ofNullable(unit).map(length -> setting("unit", length.toString())),
+                        Stream.ofNullable(whole.isControllerAlone() ? null : unit)
+                                .map(length -> setting("unit", length.toString())),
                         Stream.of(
                                 setting("firing", firing.name().toLowerCase(Locale.ROOT)),
                                 setting("timing", timing.name().toLowerCase(Locale.ROOT)),

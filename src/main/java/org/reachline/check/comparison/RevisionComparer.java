@@ -224,7 +224,9 @@ public final class RevisionComparer {
     /** Asks one thing after another, so that the job never has more than one check under way. */
     private CompletableFuture<List<Loss>> easings(CheckedModel old, FurtherChecks further) {
         PropertyEasings properties = new PropertyEasings(old, revised);
-        CompletableFuture<List<Loss>> all = new NewLoops(old, revised, further).losses();
+        CompletableFuture<List<Loss>> all = revised.isControllerAlone()
+                ? CompletableFuture.completedFuture(List.of())
+                : new NewLoops(old, revised, further).losses();
         CutWaits cuts = new CutWaits(old, revised, further);
         for (Easing easing :
                 List.of(new Vacuity(further), new NeedOfFairness(further), cuts, new LostResponses(cuts, further))) {

@@ -14,8 +14,9 @@ import org.reachline.model.language.iec.st.Variable;
  * What the user has said about one controller from outside its files.
  *
  * @param variables those that can have a range, by their paths
+ * @param isAlone whether it is the whole model, and has no plant
  */
-public record ControllerSettings(Map<String, Values> variables, BlockOptions options) {
+public record ControllerSettings(Map<String, Values> variables, BlockOptions options, boolean isAlone) {
     /**
      * The values that one variable is given.
      *
@@ -32,7 +33,10 @@ public record ControllerSettings(Map<String, Values> variables, BlockOptions opt
         BiConsumer<SourceFile, List<String>> reader = (file, lines) -> {
             BlockOptions options = new BlockOptions(lines);
             Controller controller = Controller.of(blocks.rootOf(file), blocks, options);
-            all.put(controller.name(), new ControllerSettings(variablesOf(controller), options));
+            all.put(
+                    controller.name(),
+                    new ControllerSettings(
+                            variablesOf(controller), options, files.main().isFunctionBlock()));
         };
         if (files.main().isFunctionBlock()) {
             reader.accept(files.main(), sources.asked().blockOptions());

@@ -298,7 +298,6 @@ final class EditedLines {
             controlled("", "N=-5..6", "N=-3..5"),
             controlled("", "STEP=1..2", "STEP=1..3"),
             controlled("", "with range", "with range \"TOTAL=0..255\", range"),
-            controlled("", "with range", "with io \"Scanner\", range"),
             controlled("invariant fits is changed", "N <= 5", "N <= 9"),
             controlled("invariant station.low is changed", "N >= -4", "N >= -9"),
             controlled("property bounded is changed", "N < 6", "N < 9"),

@@ -14,7 +14,6 @@ import org.reachline.check.RevisionComparison.Verdict;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
-import org.reachline.model.language.Questions;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.testing.Models;
@@ -43,7 +42,7 @@ final class RevisionGate implements AutoCloseable {
     }
 
     Result compare(Sources old, Sources revised, RevisionComparer.Checker further, String... accepted) {
-        Sources sources = revised.withAgainst(old).asking(Questions.NONE.accepting(List.of(accepted)));
+        Sources sources = revised.withAgainst(old).asking(revised.asked().accepting(List.of(accepted)));
         return RevisionComparer.add(check(revised), check(old), sources, options, further, Runnable::run)
                 .join();
     }

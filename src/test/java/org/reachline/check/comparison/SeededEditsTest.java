@@ -30,8 +30,8 @@ import org.reachline.model.task.CheckOptions;
 /** Each weakening is stopped and each harmless edit passes, beside a further harmless edit that the seed draws. */
 final class SeededEditsTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 1);
-    /** Only a literal has these, or a model that this test cannot check. Other tests have those. */
-    private static final Set<String> ELSEWHERE = Set.of("us", "ms", "s", "min", "h", "application", "trigger");
+    /** The first end a literal. {@link ControllersAloneTest} edits the options, which would take the ports from a plant. */
+    private static final Set<String> ELSEWHERE = Set.of("us", "ms", "s", "min", "h", "application", "trigger", "io");
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -20,6 +20,7 @@ import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.platform.concurrent.ThreadStarter;
+import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,7 @@ final class BatchingLead implements Catalog.Lead {
 
     private final Replica replica;
     private final long term;
-    private final PermitQuorum quorum;
+
     private final Healer healer;
     private final BlockingQueue<Write> waiting = new LinkedBlockingQueue<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -50,7 +51,7 @@ final class BatchingLead implements Catalog.Lead {
     private BatchingLead(Transport transport, Replica replica, long term, String catalogId, MemberTuning tuning) {
         this.replica = replica;
         this.term = term;
-        quorum = new PermitQuorum(transport, replica, catalogId, tuning.diskPatience());
+
         healer = new Healer(transport, replica, this, catalogId, tuning);
     }
 
@@ -114,8 +115,8 @@ final class BatchingLead implements Catalog.Lead {
     }
 
     @Override
-    public Set<String> appointed() {
-        return healer.appointments().appointed();
+    public List<Peer> named(List<Peer> members) {
+        return healer.named().members();
     }
 
     @Override
@@ -164,7 +165,7 @@ final class BatchingLead implements Catalog.Lead {
                     replica.write(
                             term,
                             Bytes.concat(batch.stream().map(Write::changes).toArray(byte[][]::new)));
-                    quorum.await(term);
+
                     batch.forEach(write -> write.done().complete(null));
                     batch.clear();
                 }

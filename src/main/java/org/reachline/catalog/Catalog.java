@@ -80,12 +80,12 @@ public interface Catalog {
             return Duration.ZERO;
         }
 
-        /** Offers the nodes from which this lead may choose members and witnesses. It chooses none before the first call. */
+        /** Offers the nodes from which this lead may choose stand-ins. It chooses none before the first call. */
         default void noteWorkers(Workers workers) {}
 
-        /** Returns the names of the members that a leader has chosen, and not the operator. It reads like {@link #get}. */
-        default Set<String> appointed() {
-            return Set.of();
+        /** Returns the nodes that the operator has named, which are the present members unless workers stand in for some. It reads like {@link #get}. */
+        default List<Peer> named(List<Peer> members) {
+            return members;
         }
 
         /** Completes once a majority has confirmed, after this call, that this lead stands. All that it has inherited is then durable too. */

@@ -1,7 +1,6 @@
 package org.reachline.catalog;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
@@ -9,7 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.reachline.catalog.leftover.Leftover;
 import org.reachline.catalog.leftover.LeftoverExchange;
@@ -36,7 +35,7 @@ public final class CatalogAdmin {
 
     private final Transport transport;
     private final List<Peer> known;
-    private final String catalogId;
+    private final Listing file;
     private final OperatorCalls calls;
     private final Duration longestBreak;
 
@@ -48,59 +47,97 @@ public final class CatalogAdmin {
     /** Members that keep no notes cannot resume, so a recovery need not wait out any break of theirs. */
     CatalogAdmin(Transport transport, Listing file, Duration longestBreak) {
         this.longestBreak = longestBreak;
-        catalogId = file.catalogId();
-        calls = new OperatorCalls(transport, catalogId);
+        this.file = file;
+        calls = new OperatorCalls(transport, file.catalogId());
         this.transport = transport;
         known = file.members();
     }
 
-    /** Makes a running node a member, and returns the members. It takes the place of one of its name at another address. */
+    /** Makes a running node a named member, and returns all that are named. It takes the place of one of its name at another address. */
     public List<Peer> add(Peer node) throws IOException, InterruptedException {
         Census census = calls.awaitLeader(knownAnd(node));
         Optional<Peer> namesake = membersIn(census).member(node.name());
         if (namesake.isEmpty()) {
-            requireRoom(node);
+            requireRoom(node, census);
         }
         if (namesake.isPresent()
                 && census.has(
                         node, itself -> !census.has(namesake.get(), itself::isOfSameNodeAs) && itself.run() == null)) {
-            var _ = regroup(node, group -> group.contains(namesake.get()) ? group.without(node.name()) : group);
+            regroup(
+                    node,
+                    false,
+                    (members, _) -> members.contains(namesake.get()) ? members.without(node.name()) : members);
         }
-        List<Peer> members = regroup(node, group -> group.with(node));
-        noteDecided(node.name(), node);
-        return members;
+        Group named;
+        do {
+            regroup(node, false, (members, _) -> members.with(node));
+            // As a stand-in it may have been released just now.
+            named = decide(node.name(), true, node);
+        } while (named.member(node.name()).isEmpty());
+        return named.members();
     }
 
-    /** Makes a running node a member in place of another, dead or alive, and returns the members. */
+    /** Makes a running node a named member in place of another, dead or alive, and returns all that are named. */
     public List<Peer> replace(String formerName, Peer successor) throws IOException, InterruptedException {
         var _ = beginToReplace(formerName, successor);
         requireSuccession(formerName, successor);
-        List<Peer> members = regroup(successor, group -> group.without(formerName));
+        Group named;
+        do {
+            regroup(
+                    successor,
+                    false,
+                    (members, present) ->
+                            present.member(formerName).isPresent() ? members.without(formerName) : members);
+            // As a displaced member it may have got its place back just now.
+            named = decide(formerName, false, successor);
+        } while (named.member(formerName).isPresent());
         requireSuccession(formerName, successor);
-        noteDecided(formerName, successor);
-        return members;
+        return named.members();
     }
 
-    /** Takes the first step of {@link #replace}, and returns the members with the successor among them. */
+    /** Takes the first step of {@link #replace}, and returns the named members with the successor among them. */
     public List<Peer> beginToReplace(String formerName, Peer successor) throws IOException, InterruptedException {
         checkArgument(
                 !formerName.equals(successor.name()),
                 "a member cannot replace itself; restart it instead, or use 'catalog add' if it has a new address");
         Census census = calls.awaitLeader(knownAnd(successor));
-        Group before = membersIn(census);
+        Group before = withLeader(successor, (latest, _) -> Optional.of(calls.named(latest)));
         boolean wasMember = census.leader().map(MemberStanding::roster).stream()
                 .flatMap(roster -> roster.seen().stream())
                 .anyMatch(node -> node.name().equals(formerName));
         checkArgument(
                 before.member(formerName).isPresent()
-                        || appointmentsIn(census).hasDisplaced(formerName)
                         || (wasMember && before.member(successor.name()).isPresent()),
-                "%s is not one of the catalog's members %s",
+                "%s is not one of the catalog's members %s%s",
                 formerName,
-                before.names());
+                before.names(),
+                membersIn(census).member(formerName).isPresent() ? ", and only stands in for one of them" : "");
         calls.requireAnswers(calls.census(List.of(successor)), List.of(successor));
         requireSuccession(formerName, successor);
+        if (membersIn(census).member(successor.name()).isEmpty()
+                && membersIn(census)
+                        .member(formerName)
+                        .filter(former -> census.of(former).isEmpty())
+                        .isPresent()) {
+            requireRoom(successor, census);
+            // In the order of a MemberPlan, so that the members which run never depend on the successor.
+            regroup(
+                    successor,
+                    true,
+                    (members, _) -> members.members().size() % 2 == 1
+                                    && members.member(successor.name()).isEmpty()
+                            ? members.without(formerName)
+                            : members);
+        }
         return add(successor);
+    }
+
+    /**
+     * Starts the same catalog again although a minority of its members is silent, on the operator's word that no image of a disk was put back, and
+     * that no recovery has run without the members that answer. Returns those that are silent, or none if the catalog had no need of this.
+     */
+    public List<Peer> restart() throws IOException, InterruptedException {
+        return new RestartCommand(transport, file).run();
     }
 
     /** Tells whether a member has found that only a recovery can start the catalog from the members' disks. */
@@ -121,7 +158,7 @@ public final class CatalogAdmin {
      * @param mayStartEmpty allows an empty catalog if no node that answers has a copy
      */
     public Recovery recover(List<Peer> additions, boolean mayStartEmpty) throws IOException, InterruptedException {
-        return new RecoveryCommand(transport, known, catalogId, additions, longestBreak).run(mayStartEmpty);
+        return new RecoveryCommand(transport, known, file.catalogId(), additions, longestBreak).run(mayStartEmpty);
     }
 
     /**
@@ -152,14 +189,26 @@ public final class CatalogAdmin {
     }
 
     /** A node that does not answer or cannot write is left to the change itself, which tries again. */
-    private void requireRoom(Peer node) throws IOException {
+    private void requireRoom(Peer node, Census census) throws IOException {
+        long needed = Catalog.RESERVED_DISK_BYTES
+                + new CatalogRequest.Read(null)
+                                .sendToAll(
+                                        transport,
+                                        List.of(census.leader().orElseThrow().node()),
+                                        STEP_TIMEOUT)
+                                .values()
+                                .stream()
+                                .flatMap(reply -> reply.copies().stream())
+                                .mapToLong(held -> held.copy().bytes())
+                                .max()
+                                .orElse(0);
         long free = new CatalogRequest.Probe()
                 .sendToAll(transport, List.of(node), Census.TIMEOUT)
                 .getOrDefault(node, 0L);
-        if (free > 0 && free < Catalog.RESERVED_DISK_BYTES) {
+        if (free > 0 && free < needed) {
             throw new IOException(
                     "%s has only %d MiB of free disk, and a member needs over %d; free some, or name another node"
-                            .formatted(node.name(), free >> 20, Catalog.RESERVED_DISK_BYTES >> 20));
+                            .formatted(node.name(), free >> 20, needed >> 20));
         }
     }
 
@@ -170,18 +219,9 @@ public final class CatalogAdmin {
                 .findAny();
     }
 
-    private Appointments appointmentsIn(Census census) throws IOException {
-        MemberStanding leader = census.leader().orElseThrow();
-        byte[] value = new CatalogRequest.Get(Appointments.KEY).call(transport, leader.node(), STEP_TIMEOUT);
-        return Appointments.of(
-                Optional.of(value).filter(bytes -> bytes.length > 0),
-                requireNonNull(leader.roster()).lineage().id(),
-                membersIn(census));
-    }
-
-    private void noteDecided(String name, Peer newcomer) throws IOException, InterruptedException {
-        CatalogRequest.Decided request = new CatalogRequest.Decided(name);
-        var _ = withLeader(newcomer, (_, leader) -> Optional.of(request.call(transport, leader.node(), STEP_TIMEOUT)));
+    private Group decide(String name, boolean isNamed, Peer newcomer) throws IOException, InterruptedException {
+        CatalogRequest.Decided request = new CatalogRequest.Decided(name, isNamed);
+        return withLeader(newcomer, (_, leader) -> Optional.of(request.call(transport, leader.node(), STEP_TIMEOUT)));
     }
 
     private void requireSuccession(String formerName, Peer successor) throws IOException, InterruptedException {
@@ -192,13 +232,18 @@ public final class CatalogAdmin {
                 successor.name());
     }
 
-    /** Changes one member, and returns once a majority has stored the new list, which the next founding goes by. */
-    private List<Peer> regroup(Peer newcomer, UnaryOperator<Group> step) throws IOException, InterruptedException {
+    /**
+     * Changes one member, and returns once a majority has stored the new list, which the next founding goes by.
+     *
+     * @param step gets the members and the named ones, and returns the members that are wanted
+     */
+    private void regroup(Peer newcomer, boolean keepsNames, BinaryOperator<Group> step)
+            throws IOException, InterruptedException {
         calls.requireAnswers(calls.census(List.of(newcomer)), List.of(newcomer));
-        return withLeader(newcomer, (census, leader) -> {
-            Group wanted = step.apply(membersIn(census));
+        var _ = withLeader(newcomer, (census, leader) -> {
+            Group wanted = step.apply(membersIn(census), calls.named(census));
             if (!wanted.equals(membersIn(census))) {
-                var _ = new CatalogRequest.Regroup(wanted).call(transport, leader.node(), STEP_TIMEOUT);
+                var _ = new CatalogRequest.Regroup(wanted, keepsNames).call(transport, leader.node(), STEP_TIMEOUT);
             } else if (wanted.hasMajority(member -> census.has(member, standing -> standing.hasStored(wanted)))) {
                 return Optional.of(wanted.members());
             }

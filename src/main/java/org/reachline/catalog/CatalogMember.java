@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +16,8 @@ import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.MemoryFolder;
 import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.disk.Seed;
-import org.reachline.catalog.disk.WitnessNote;
 import org.reachline.catalog.leftover.LeftoverCopies;
+import org.reachline.catalog.protocol.Appointments;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
@@ -47,7 +46,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     private final ReplicaRunner runner;
     private final ReplicaSupervisor supervisor;
     private final CatalogRequestHandler handler;
-    private final WitnessNote witnessNote;
+
     private final boolean startedWithCopy;
     private final LeftoverCopies leftovers;
     private @Nullable BatchingLead lead;
@@ -71,8 +70,8 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         supervisor = new ReplicaSupervisor(transport, folder, seat, copies, runner, notebook, this::lead, tuning);
         CopyReader reader = new CopyReader(seat, copies, runner, tuning.diskPatience());
         handler = new CatalogRequestHandler(
-                transport, seat, supervisor, runner, copies, reader, folder, this::batchingLead);
-        witnessNote = new WitnessNote(folder);
+                transport, seat, supervisor, runner, copies, reader, folder, notebook, this::batchingLead);
+
         leftovers = new LocalLeftovers(copies, seat, tuning.checkEvery());
     }
 
@@ -147,13 +146,12 @@ public final class CatalogMember implements Catalog, AutoCloseable {
                 .isPresent();
     }
 
-    /** Tells whether this may be a witness, or is a member of a catalog to which a leader has added workers. It may wait for the disk. */
+    /** Tells whether this is a member of a catalog that has stand-ins. It may wait for the disk. */
     public boolean mayBeNeededForHandOver() {
         try {
             Replica replica = runner.replica().orElse(null);
-            return replica == null
-                    ? witnessNote.exists()
-                    : !Appointments.of(replica.read(table -> table.get(Appointments.KEY)), id(), replica.members())
+            return replica != null
+                    && !Appointments.of(replica.read(table -> table.get(Appointments.KEY)), id(), replica.members())
                             .appointed()
                             .isEmpty();
         } catch (IOException e) {
@@ -161,12 +159,12 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         }
     }
 
-    /** Tells whether the leader still needs this node to release one that leaves. Only a member waits for an election. It blocks. */
+    /** Tells whether the leader still needs this member to release one that leaves, or has yet to be elected. It blocks. */
     public boolean isNeededForHandOver() {
-        boolean runs = runner.replica().isPresent();
-        Map<Peer, Boolean> replies = new CatalogRequest.IsHandingOver()
-                .sendToAll(transport, runs ? leader().stream().toList() : listedMembers(), Census.TIMEOUT);
-        return replies.isEmpty() ? runs : replies.containsValue(true);
+        return runner.replica().isPresent()
+                && !new CatalogRequest.IsHandingOver()
+                        .sendToAll(transport, leader().stream().toList(), Census.TIMEOUT)
+                        .containsValue(false);
     }
 
     /** Tells whether a power cut would take nothing from this member's log. */

@@ -1,5 +1,7 @@
 package org.reachline.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -8,10 +10,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.DiskProbe;
-import org.reachline.catalog.disk.WitnessNote;
+import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.platform.concurrent.ThreadPools;
@@ -37,7 +39,7 @@ final class CatalogRequestHandler implements AutoCloseable {
     private final CopyReader reader;
     private final LocalCopyManager copies;
     private final DiskProbe probe;
-    private final WitnessNote witnessNote;
+    private final Notebook notebook;
     private final Supplier<Optional<BatchingLead>> lead;
     private final ExecutorService decoder = ThreadPools.refusing("catalog-decoder-", 1, 64 * MAX_WAITING_CALLS);
     private final ExecutorService reads = ThreadPools.refusing("catalog-reads-", 1, MAX_WAITING_CALLS);
@@ -51,6 +53,7 @@ final class CatalogRequestHandler implements AutoCloseable {
             LocalCopyManager copies,
             CopyReader reader,
             CatalogFolder folder,
+            Notebook notebook,
             Supplier<Optional<BatchingLead>> lead) {
         this.transport = transport;
         this.seat = seat;
@@ -59,7 +62,7 @@ final class CatalogRequestHandler implements AutoCloseable {
         this.copies = copies;
         this.reader = reader;
         probe = new DiskProbe(folder.folder());
-        witnessNote = new WitnessNote(folder);
+        this.notebook = notebook;
         this.lead = lead;
     }
 
@@ -92,8 +95,7 @@ final class CatalogRequestHandler implements AutoCloseable {
             case CatalogRequest.Regroup _, CatalogRequest.Decided _ -> ThreadStarter::startVirtual;
             case CatalogRequest.Ask _,
                     CatalogRequest.Raft _,
-                    CatalogRequest.Enrol _,
-                    CatalogRequest.Attest _,
+                    CatalogRequest.Named _,
                     CatalogRequest.Reserve _,
                     CatalogRequest.Succession _,
                     CatalogRequest.Get _,
@@ -112,6 +114,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                 }
                 case CatalogRequest.Close close -> {
                     seat.pledge(close);
+                    notebook.ruleOutResumption();
                     yield true;
                 }
                 case CatalogRequest.Read read -> reader.answer(read);
@@ -127,20 +130,22 @@ final class CatalogRequestHandler implements AutoCloseable {
                 case CatalogRequest.Canvass canvass -> replica().answer(canvass);
                 case CatalogRequest.IsAppending question -> replica().answer(question);
                 case CatalogRequest.Raft call -> answer(call);
-                case CatalogRequest.Regroup(Group wanted) ->
-                    requireLead().healer().regroup(wanted).thenApply(_ -> wanted);
-                case CatalogRequest.Decided(String name) -> {
-                    requireLead().healer().forget(name);
-                    yield true;
-                }
+                case CatalogRequest.Regroup(Group wanted, boolean keepsNames) ->
+                    requireLead().healer().regroup(wanted, keepsNames).thenApply(_ -> wanted);
+                case CatalogRequest.Decided(String name, boolean isNamed) ->
+                    requireLead().healer().decide(name, isNamed);
+                case CatalogRequest.Named _ -> requireLead().healer().named();
                 case CatalogRequest.IsHandingOver _ -> requireLead().healer().isHandingOver();
-                case CatalogRequest.Reserve(long permit, long seen) -> witnessNote.reserve(permit, seen);
-                case CatalogRequest.Enrol(long permit, Reach reach) -> {
-                    witnessNote.enrol(permit, reach);
+                case CatalogRequest.Reserve(GroupId group) -> {
+                    copies.reserve(group.serial());
+                    // A founder that has closed this member meanwhile may have read the earlier serial.
+                    checkState(seat.pledge() == group.random(), "this member is no longer pledged to that group");
                     yield true;
                 }
-                case CatalogRequest.Attest call -> attest(call);
-                case CatalogRequest.Succession(String former, String successor) -> noteSuccession(former, successor);
+                case CatalogRequest.Succession(String former, String successor) -> {
+                    BatchingLead held = requireLead();
+                    yield Successions.note(held, held.healer().named(), former, successor);
+                }
                 case CatalogRequest.Get(String key) -> requireLead().get(key).orElse(new byte[0]);
                 case CatalogRequest.Confirm _ -> requireLead().confirm().thenApply(_ -> true);
                 case CatalogRequest.ConfirmLeader _ -> confirmLeader();
@@ -167,22 +172,6 @@ final class CatalogRequestHandler implements AutoCloseable {
             supervisor.hint(call.caller());
         }
         return replica().answer(call);
-    }
-
-    /** Members that were down during a recovery must not start beside the new catalog, whose jobs they would deny. */
-    private Reach attest(CatalogRequest.Attest call) throws IOException {
-        if (seat.lineage().predecessors().contains(call.catalogId())) {
-            throw new IOException("a recovery has replaced that catalog");
-        }
-        return witnessNote.attest(call.permit(), call.reach());
-    }
-
-    /** The operator may name a successor that a leader has already made a member. */
-    private CompletableFuture<Boolean> noteSuccession(String former, String successor) throws IOException {
-        BatchingLead held = requireLead();
-        Group members = replica().members();
-        boolean isAppointed = held.appointed().contains(successor);
-        return Successions.note(held, isAppointed ? members.without(successor) : members, former, successor);
     }
 
     private CompletableFuture<Boolean> confirmLeader() throws IOException {

@@ -89,7 +89,8 @@ record Census(Map<Peer, MemberStanding> answers) {
      * Returns the nodes that may hold a newer list: those that the connection file of a member or beside a copy names, and
      * that no list has had. Early releases forgot former members, so their lists wait for no empty member's file.
      *
-     * <p> With new credentials, or a list without any, it is all of them, since the copy may be another cluster's on the same machines.
+     * <p> With new credentials, or a list without any, it is all of them, since the copy may be another cluster's on the same machines. Only if most
+     * of the file's nodes are members of a list with credentials, those that it has seen leave are not awaited.
      */
     List<Peer> strangers(Roster roster) {
         return standings()
@@ -97,8 +98,14 @@ record Census(Map<Peer, MemberStanding> answers) {
                         || (roster.group().contains(node.node())
                                 && !roster.certificates().isEmpty()))
                 .map(MemberStanding::listing)
-                .flatMap(file -> file.members().stream()
-                        .filter(node -> !roster.hasSeen(node) || file.trustIn(roster) != Listing.Trust.PROVEN))
+                .flatMap(file ->
+                        file.members().stream().filter(node -> !roster.hasSeen(node) || !isSureOf(file, roster)))
                 .toList();
+    }
+
+    private static boolean isSureOf(Listing file, Roster roster) {
+        return file.trustIn(roster) == Listing.Trust.PROVEN
+                || (!roster.certificates().isEmpty()
+                        && new Group(file.members()).hasMajority(roster.group()::contains));
     }
 }

@@ -20,6 +20,9 @@ final class Claims {
     static final String ADVICE =
             "Stop the nodes whose folders are another cluster's, or long out of date, and start them with empty ones";
 
+    static final String SEVERAL_CLUSTERS =
+            "The members hold copies of different catalogs, and none shows that it is this cluster's. " + ADVICE;
+
     private final Listing file;
 
     /** One list for each cluster. */

@@ -60,7 +60,7 @@ final class CopyReader {
                 ? List.of(new Holding(running.get().summary(), seat.roster().orElse(null), false))
                 : copies.inspect(read.roster());
         boolean isOriginal = running.isPresent() || copies.hasOriginal();
-        return new CatalogRequest.Read.Reply(seat.pledge(), found, isOriginal);
+        return new CatalogRequest.Read.Reply(seat.pledge(), found, isOriginal, copies.reserved());
     }
 
     /** Reads the copy with a digest. This node may seed from it too, and sets it aside at some moment of that. */

@@ -19,21 +19,22 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.protocol.Appointments;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.MemberStanding;
-import org.reachline.catalog.protocol.RestartPermit;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.platform.concurrent.ThreadStarter;
+import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Changes the members during one lead, as the operator or a {@link MemberPlan} says, and keeps a {@link RestartPermit} for them. It acts by itself
- * only once it has been told of the workers, and then on a thread of its own. Thread-safe.
+ * Changes the members during one lead, as the operator or a {@link MemberPlan} says. It acts by itself only once
+ * it has been told of the workers, and then on a thread of its own. Thread-safe.
  */
 final class Healer {
     private static final Logger LOG = LoggerFactory.getLogger(Healer.class);
@@ -50,7 +51,7 @@ final class Healer {
 
     private static final int MOST_DOUBLINGS = 4;
 
-    /** How often a worker could not be made a member or a witness in this lead, and the lead's age when it may be asked again. */
+    /** How often a worker could not be made a member in this lead, and the lead's age when it may be asked again. */
     private record Failures(int count, Duration until) {}
 
     private final Transport transport;
@@ -58,7 +59,7 @@ final class Healer {
     private final Catalog.Lead lead;
     private final String catalogId;
     private final Duration electionTimeout;
-    private final PermitKeeper permits;
+    private final Duration diskPatience;
     private final Stopwatch age = Stopwatch.createStarted();
     private final AtomicReference<Catalog.@Nullable Workers> workers = new AtomicReference<>();
 
@@ -76,7 +77,7 @@ final class Healer {
         this.lead = lead;
         this.catalogId = catalogId;
         electionTimeout = tuning.electionTimeout();
-        permits = new PermitKeeper(transport, lead, catalogId);
+        diskPatience = tuning.diskPatience();
     }
 
     void note(Catalog.Workers latest) {
@@ -85,37 +86,60 @@ final class Healer {
         }
     }
 
-    /** Begins to add or remove one member for the operator, and may block. No outdated appointment is left that would make this lead undo that. */
-    synchronized CompletableFuture<Void> regroup(Group wanted) throws IOException {
-        if (lead.get(Appointments.KEY).isPresent()) {
-            appointments().writeTo(lead).join();
+    /**
+     * Begins to add or remove one member, and may block.
+     *
+     * @param keepsNames whether a node that is added only stands in, and a named member that is removed stays named
+     */
+    synchronized CompletableFuture<Void> regroup(Group wanted, boolean keepsNames) throws IOException {
+        Group members = requireSettled();
+        Peer node = members.onlyDifferenceTo(wanted);
+        Appointments noted = appointmentsAmong(members);
+        if (keepsNames) {
+            noted = wanted.contains(node) ? noted.adding(node) : noted.removing(node);
         }
-        return change(wanted);
-    }
-
-    /** A permit ends before a member is removed, since it may count on that one, and no write could then end it. */
-    private CompletableFuture<Void> change(Group wanted) throws IOException {
-        if (!replica.members().members().stream().allMatch(wanted::contains)) {
-            permits.withdraw();
-        }
+        write(noted.leadingTo(wanted));
         return replica.regroup(wanted);
     }
 
-    /** Notes that the operator has decided whether a node is a member. It blocks. */
-    synchronized void forget(String name) {
-        Appointments before = appointments();
-        if (!before.without(name).equals(before)) {
-            before.without(name).writeTo(lead).join();
+    /** Notes that the operator has named a member, or has given up a node that is none, and returns the named members. It blocks. */
+    synchronized Group decide(String name, boolean isNamed) throws IOException {
+        Group members = requireSettled();
+        Appointments before = appointmentsAmong(members);
+        Appointments after = isNamed ? before.naming(name) : before.dismissing(name);
+        if (!after.equals(before)) {
+            write(after);
         }
+        return after.named(members);
     }
 
-    /** Tells whether an appointed member or a witness that leaves is being released. That needs it, and a majority, to stay for a moment. */
+    /** Tells whether a stand-in that leaves is being released. That needs it, and a majority, to stay for a moment. */
     boolean isHandingOver() {
         return isHandingOver;
     }
 
-    Appointments appointments() {
-        return Appointments.of(lead.get(Appointments.KEY), catalogId, replica.members());
+    Group named() {
+        Group members = replica.members();
+        return appointmentsAmong(members).named(members);
+    }
+
+    private Appointments appointmentsAmong(Group members) {
+        return Appointments.of(lead.get(Appointments.KEY), catalogId, members);
+    }
+
+    private void write(Appointments noted) {
+        lead.write(Map.of(Appointments.KEY, Cbor.write(noted)), Set.of()).join();
+    }
+
+    private Optional<Group> settledMembers() {
+        return replica.settledMembers().filter(_ -> replica.glance().joining() == null);
+    }
+
+    /** The next founding goes by the stored list. So that, and the note of the appointments, must be at most one change apart from the members. */
+    private Group requireSettled() throws IOException {
+        return settledMembers()
+                .filter(this::isListStored)
+                .orElseThrow(() -> new IOException("another change of members is under way"));
     }
 
     private void run() {
@@ -129,34 +153,18 @@ final class Healer {
         }
     }
 
-    private synchronized void step(Catalog.Workers latest) throws IOException {
+    private void step(Catalog.Workers latest) throws IOException {
         wellFor.keySet().retainAll(Set.copyOf(latest.well()));
         latest.well().forEach(worker -> wellFor.computeIfAbsent(worker, _ -> Stopwatch.createStarted()));
-        Optional<Group> settled =
-                replica.settledMembers().filter(_ -> replica.glance().joining() == null);
+        Optional<Group> settled = settledMembers();
         Group members = settled.orElseGet(replica::members);
         MemberPlan plan = planFor(members, latest);
-        // Once its last witness has gone, a bare majority could neither write nor end the permit.
-        boolean losesWitness = permits.hasWitnessAmong(plan.leavingBesideBareMajority());
-        isHandingOver = losesWitness
-                || plan.awaitsHandOver()
-                || (isHandingOver && (settled.isEmpty() || !isListStored(members)));
-        if (losesWitness) {
-            permits.withdraw();
-        }
-        if (settled.isEmpty()) {
-            return;
-        }
-        Optional<Peer> change = plan.next(this::isProven);
-        if (change.isPresent() && isListStored(members)) {
-            make(change.get(), members, plan.appointments());
-        } else if (change.isEmpty()) {
-            // Without a witness the permit must end before a second member is lost, but not in the moment of a power
-            // cut.
-            boolean allAnswer = namesOf(members, name -> replica.outage(name).compareTo(electionTimeout) >= 0)
-                    .isEmpty();
-            permits.review(members, plan, plan.hasGrown() && allAnswer, replica.reach())
-                    .forEach(worker -> passOver(worker.name()));
+        isHandingOver = plan.awaitsHandOver() || (isHandingOver && (settled.isEmpty() || !isListStored(members)));
+        if (settled.isPresent()) {
+            Optional<Peer> change = plan.next(worker -> isProven(worker) && hasRoom(worker, plan.appointments()));
+            if (change.isPresent()) {
+                make(change.get(), members, plan.appointments());
+            }
         }
     }
 
@@ -168,7 +176,7 @@ final class Healer {
                 new Group(members.members().stream()
                         .map(member -> inSession.getOrDefault(member.name(), member))
                         .toList()),
-                appointments(),
+                appointmentsAmong(members),
                 transport.self().name(),
                 namesOf(members, name -> !replica.hears(name)),
                 namesOf(
@@ -181,7 +189,7 @@ final class Healer {
                         .toList());
     }
 
-    /** A busy machine may miss one call, which must not leave the catalog without a witness for long. */
+    /** A busy machine may miss one call, which must not leave the catalog without a stand-in for long. */
     private void passOver(String worker) {
         failures.compute(worker, (_, before) -> {
             int earlier = before == null ? 0 : before.count();
@@ -200,7 +208,24 @@ final class Healer {
         return time != null && time.elapsed().compareTo(electionTimeout.multipliedBy(TIMEOUTS_UNTIL_PROVEN)) >= 0;
     }
 
-    /** The next founding goes by the stored list, which must thus be at most one change behind. */
+    /** A stand-in needs room for the catalog and for its next snapshot. A member that returns gets that by deleting its old copy. */
+    private boolean hasRoom(Peer worker, Appointments appointments) {
+        int copies = appointments.hasDisplaced(worker.name()) ? 1 : 2;
+        long needed = Catalog.RESERVED_DISK_BYTES + copies * replica.summary().bytes();
+        long free = new CatalogRequest.Probe()
+                .sendToAll(transport, List.of(worker), diskPatience)
+                .getOrDefault(worker, 0L);
+        if (free < needed) {
+            passOver(worker.name());
+            LOG.warn(
+                    "Could not make {} a member: it needs {} MiB of free disk, and can write {}",
+                    worker.name(),
+                    needed >> 20,
+                    free >> 20);
+        }
+        return free >= needed;
+    }
+
     private boolean isListStored(Group members) {
         List<Peer> heard = members.members().stream()
                 .filter(member -> replica.hears(member.name()))
@@ -211,14 +236,15 @@ final class Healer {
                 .isPresent());
     }
 
-    private void make(Peer node, Group members, Appointments appointments) throws IOException {
+    /** Does nothing if the operator has changed anything since the plan was made. */
+    private synchronized void make(Peer node, Group members, Appointments appointments) throws IOException {
+        if (!members.equals(replica.members()) || !appointments.equals(appointmentsAmong(members))) {
+            return;
+        }
         String name = node.name();
         boolean adds = members.member(name).isEmpty();
-        (adds ? appointments.adding(node) : appointments.removing(node))
-                .writeTo(lead)
-                .join();
         Group wanted = adds ? members.with(node) : members.without(name);
-        var _ = change(wanted).whenComplete((_, failure) -> {
+        var _ = regroup(wanted, true).whenComplete((_, failure) -> {
             if (failure == null) {
                 LOG.info("{} {}: the catalog's members are now {}", adds ? "Added" : "Removed", name, wanted.names());
             } else if (adds) {

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,6 +25,7 @@ import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.disk.Seed;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.leftover.PagedTable;
+import org.reachline.catalog.protocol.Appointments;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
@@ -41,6 +44,9 @@ import org.slf4j.LoggerFactory;
  */
 final class LocalCopyManager {
     private static final Logger LOG = LoggerFactory.getLogger(LocalCopyManager.class);
+
+    /** Under it, release 0.7.0 started the catalog without one member, for which each write needed a further copy. */
+    private static final String PERMIT_KEY = "catalog/restart-permit/2";
 
     private record Shelves(List<HeldCopy> current, List<HeldCopy> aside, Map<String, Path> retired) {
         Stream<HeldCopy> all() {
@@ -65,6 +71,8 @@ final class LocalCopyManager {
     private volatile boolean moved;
 
     private volatile boolean inspecting;
+    private volatile boolean reserving;
+    private volatile long reserved;
     private boolean hasWarnedOfOlderDisk;
 
     LocalCopyManager(Peer self, CatalogFolder folder, Seat seat, Notebook notebook) {
@@ -77,6 +85,7 @@ final class LocalCopyManager {
     /** Finds the copies, and the list of members. One that may be another cluster's counts only beside a copy. */
     void load() throws IOException {
         rescan();
+        reserved = folder.readReserved();
         for (HeldCopy held : shelves.current()) {
             if (held.label().group().equals(GroupId.NONE)
                     && !held.copy().groupOfLog().equals(GroupId.NONE)) {
@@ -195,8 +204,25 @@ final class LocalCopyManager {
         own().forEach(HeldCopy::doubt);
     }
 
-    boolean isInspecting() {
-        return inspecting;
+    /** Tells whether a founder waits for this node's disk. */
+    boolean servesFounder() {
+        return inspecting || reserving;
+    }
+
+    long reserved() {
+        return reserved;
+    }
+
+    /** Stores that a list of members may be issued under a serial. For one thread. */
+    void reserve(long serial) throws IOException {
+        reserving = true;
+        try {
+            long highest = Math.max(reserved, serial);
+            folder.writeReserved(highest);
+            reserved = highest;
+        } finally {
+            reserving = false;
+        }
     }
 
     /** Reads the current copy of a list's cluster, and the others back to the first of its catalog that has had a leader. For one thread. */
@@ -301,7 +327,13 @@ final class LocalCopyManager {
                     : usable.isEmpty()
                             ? draft.snapshots().read()
                             : usable.getFirst().read().table();
-            new Seed(start.position(), source.changedAtMillis(), equal ? own.fingerprints("") : loan.fingerprints(""))
+            SortedMap<String, Long> keys = new TreeMap<>(equal ? own.fingerprints("") : loan.fingerprints(""));
+            keys.remove(PERMIT_KEY);
+            if (start.roster().lineage().awaitsFirstStart()) {
+                // A recovery names all its members.
+                keys.remove(Appointments.KEY);
+            }
+            new Seed(start.position(), source.changedAtMillis(), keys)
                     .writeTo(draft, own, loan::read, HistoryGaps.notesOf(start));
             folder.marks().add(draft);
         });

@@ -1,22 +1,21 @@
 package org.reachline.catalog;
 
-import com.google.common.collect.Sets;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.reachline.catalog.protocol.Appointments;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.RestartPermit;
 import org.reachline.platform.transport.Peer;
 
 /**
  * Which node a leader should add to the catalog's members, or remove. It only computes.
  *
- * <p>The catalog is to have as many members as the operator has named, or five if at least three are named and there are five machines. So the
- * named members stay a majority as long as they are well, and all workers may go away at once.
+ * <p>The catalog is to have as many members as the operator has named. A silent member is replaced in the order that leaves a majority as large as
+ * it was: of an odd number it is removed first, and to an even number the stand-in is added first. So no write comes to have fewer copies, and the
+ * members that were running never come to depend on the stand-in.
  *
  * @param members each with the label of its machine
  * @param quiet the members that have missed the leader's last call
@@ -32,91 +31,62 @@ record MemberPlan(
         Set<String> gone,
         Set<String> leaving,
         List<Peer> workers) {
-    private static final int FULL_SIZE = 5;
-    static final int LEAST_NAMED_TO_GROW = 3;
 
-    /** Returns the node to add, or the member to remove. A worker is added only if it {@code isProven}, and is awaited until then. */
-    Optional<Peer> next(Predicate<Peer> isProven) {
-        List<Peer> staying = staying();
-        List<Peer> spares = spares();
-        int named = appointments.named(members);
-        boolean grows = named >= LEAST_NAMED_TO_GROW && staying.size() + spares.size() >= FULL_SIZE;
-        int wanted = grows ? Math.max(named, FULL_SIZE) : named;
-        // While a member may yet be lost, no change is made that the catalog can do without.
-        boolean isCalm = gone.containsAll(quiet);
-
-        Optional<Peer> surplus = members.members().stream()
-                .filter(member -> isOut(member) || (isCalm && appointments.hasAppointed(member)))
-                .min(Comparator.<Peer, Boolean>comparing(member -> !gone.contains(member.name()))
-                        .thenComparing(member -> !isOut(member))
-                        .thenComparing(member -> !sharesMachine(member))
-                        .thenComparing(member -> member.name().equals(leader)));
-        if (members.members().size() > wanted && surplus.isPresent()) {
-            return surplus;
+    /** Returns the node to add, or the member to remove. A node takes a place only if it {@code isFit}, and no named member goes before one is. */
+    Optional<Peer> next(Predicate<Peer> isFit) {
+        int size = members.members().size();
+        int named = appointments.named(members).members().size();
+        if (size > named) {
+            // While a named member may yet be lost, the stand-ins that answer stay.
+            boolean isCalm = gone.containsAll(quiet);
+            return firstToGo(
+                    member -> isOut(member) || (appointments.hasAppointed(member) && (isCalm || isQuiet(member))));
         }
-        Optional<Peer> returned = workers.stream()
-                .filter(worker -> appointments.hasDisplaced(worker.name()))
-                .findFirst();
-        boolean lacksOne = staying.size() < wanted
-                && (isCalm || staying.size() < members.members().size());
-        return returned.filter(isProven)
-                .or(() -> spares.stream().filter(_ -> lacksOne).filter(isProven).findFirst());
+        Stream<Peer> returned = workers.stream().filter(worker -> appointments.hasDisplaced(worker.name()));
+        if (size == named && members.members().stream().noneMatch(this::isOut)) {
+            // Its stand-in serves on while it is being copied to.
+            return returned.filter(_ -> quiet.isEmpty()).filter(isFit).findFirst();
+        }
+        Optional<Peer> outgoing = size == named && size % 2 == 1 ? firstToGo(this::isOut) : Optional.empty();
+        if (outgoing.filter(appointments::hasAppointed).isPresent()) {
+            return outgoing;
+        }
+        return Stream.concat(returned, spares()).filter(isFit).findFirst().map(outgoing::orElse);
     }
 
-    /** Returns one worker of each machine that has no member who stays. */
-    private List<Peer> spares() {
-        return workersApartFrom(staying());
-    }
-
-    /** Returns one worker of each machine that has no member. One image of a machine must not take two copies of a write. */
-    List<Peer> witnesses() {
-        return workersApartFrom(members.members());
-    }
-
-    /** Returns the named members, or none while one of them is displaced. */
-    Set<String> namedIfAllPresent() {
-        return appointments.displaced().isEmpty()
-                ? Set.copyOf(Sets.difference(Set.copyOf(members.names()), appointments.appointed()))
-                : Set.of();
-    }
-
-    /**
-     * Tells whether workers have made the members five. A {@link RestartPermit} is then worth having even without a witness: a write needs four,
-     * so the catalog outlasts as many losses at once as the named members would by themselves.
-     */
-    boolean hasGrown() {
-        return members.members().size() == FULL_SIZE && appointments.named(members) < FULL_SIZE;
-    }
-
-    /** Returns the nodes that are being stopped, if the members that stay are a bare majority. */
-    Set<String> leavingBesideBareMajority() {
-        List<Peer> running = members.members().stream()
-                .filter(member -> !quiet.contains(member.name()) && !leaving.contains(member.name()))
-                .toList();
-        boolean isBare = members.hasMajority(running::contains) && running.size() < RestartPermit.copiesFor(members);
-        return isBare ? leaving : Set.of();
-    }
-
-    private List<Peer> workersApartFrom(List<Peer> nodes) {
-        Set<String> machines = nodes.stream().map(Peer::machine).collect(Collectors.toCollection(HashSet::new));
-        return workers.stream()
-                .filter(worker -> members.member(worker.name()).isEmpty() && machines.add(worker.machine()))
-                .toList();
-    }
-
-    /** Tells whether an appointed member is leaving, and the members can yet be changed for that. */
+    /** Tells whether a stand-in is leaving, and the members can yet be changed for that. */
     boolean awaitsHandOver() {
         return members.members().stream().anyMatch(this::isLeaving)
                 && next(_ -> true).isPresent();
     }
 
-    private List<Peer> staying() {
-        return members.members().stream().filter(member -> !isOut(member)).toList();
+    /** Chooses among those without whom a majority still answers. */
+    private Optional<Peer> firstToGo(Predicate<Peer> mayGo) {
+        return members.members().stream()
+                .filter(mayGo)
+                .filter(member -> members.without(member.name()).hasMajority(other -> !isQuiet(other)))
+                .min(Comparator.<Peer, Boolean>comparing(member -> !isQuiet(member))
+                        .thenComparing(member -> !isOut(member))
+                        .thenComparing(member -> !appointments.hasAppointed(member))
+                        .thenComparing(member -> !sharesMachine(member))
+                        .thenComparing(member -> member.name().equals(leader)));
+    }
+
+    /** Returns the workers on machines that have no member who stays. */
+    private Stream<Peer> spares() {
+        return workers.stream()
+                .filter(worker -> members.member(worker.name()).isEmpty() && !appointments.hasDisplaced(worker.name()))
+                .filter(worker -> members.members().stream()
+                        .noneMatch(member -> !isOut(member) && member.machine().equals(worker.machine())));
     }
 
     private boolean sharesMachine(Peer member) {
         return members.members().stream()
                 .anyMatch(other -> !other.equals(member) && other.machine().equals(member.machine()));
+    }
+
+    private boolean isQuiet(Peer member) {
+        return quiet.contains(member.name());
     }
 
     private boolean isOut(Peer member) {

@@ -79,6 +79,24 @@ final class OperatorCalls {
         throw failure("the catalog has no leader", "; start its members, or recover it if too many are gone for good");
     }
 
+    /** Tells whether a majority follows a leader. One that this command cannot reach is asked through its followers. */
+    boolean hasConfirmedLeader(Census census) {
+        List<Peer> running = census.answers().keySet().stream()
+                .filter(node -> census.has(node, standing -> standing.run() != null))
+                .toList();
+        return !new CatalogRequest.ConfirmLeader()
+                .sendToAll(transport, running, Census.TIMEOUT)
+                .isEmpty();
+    }
+
+    /** Returns the named members, as the leader in a census has them. */
+    Group named(Census census) throws IOException {
+        Peer leader = census.leader()
+                .orElseThrow(() -> new IOException("the catalog has no leader"))
+                .node();
+        return new CatalogRequest.Named().call(transport, leader, LEADER_TIMEOUT);
+    }
+
     void requireAnswers(Census census, List<Peer> nodes) throws IOException {
         for (Peer node : census.silent(nodes)) {
             throw failure("%s does not answer at %s:%d".formatted(node.name(), node.host(), node.port()), "");

@@ -20,6 +20,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.reachline.catalog.leftover.Leftover;
 import org.reachline.catalog.leftover.LeftoverExchange;
+import org.reachline.catalog.protocol.Appointments;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
@@ -31,21 +32,18 @@ import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One run of {@code catalog recover}. It only hands out a list of members with a new {@link Lineage}, and waits: they found a group as after any
  * restart, and import every copy that turns up, then or later. So it drops nothing, and can be repeated with any words.
  */
 final class RecoveryCommand {
-    private static final Logger LOG = LoggerFactory.getLogger(RecoveryCommand.class);
 
     /** A busy member may miss a look, and members that have only just started need a moment to found a group. */
     private static final int LEAST_LOOKS = 4;
 
     private static final Duration TIME_TO_RESUME = Duration.ofSeconds(8);
-    private static final Duration TIME_TO_FOUND = Duration.ofMinutes(1);
+
     private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration STANDSTILL = Duration.ofSeconds(30);
@@ -100,9 +98,7 @@ final class RecoveryCommand {
         Set<Peer> answering = census.answers().keySet();
         Map<Peer, CatalogRequest.Read.Reply> replies = new CatalogRequest.Read(newest.orElse(null))
                 .sendToAll(transport, answering, READ_TIMEOUT, calls::noteFailure);
-        if (newest.isPresent()) {
-            awaitFoundingWithoutOne(census, newest.get(), replies);
-        }
+
         Map<Peer, List<CopySummary>> copies =
                 Maps.transformValues(replies, reply -> Lists.transform(reply.copies(), Holding::copy));
         // A copy that was only formed may stand where a whole one was lost.
@@ -129,7 +125,7 @@ final class RecoveryCommand {
             }
         }
         List<Peer> former = newest.map(roster -> roster.group().members()).orElse(known);
-        List<Peer> present = former.stream()
+        List<Peer> present = newest.map(roster -> namedIn(roster, replies)).orElse(known).stream()
                 .flatMap(member -> census.whereItAnswers(member).stream())
                 .toList();
         Map<String, Peer> members = new TreeMap<>();
@@ -157,8 +153,7 @@ final class RecoveryCommand {
                     .call(transport, group.members().getFirst(), DISK_TIMEOUT);
         }
         var _ = new CatalogRequest.Look(list).sendToAll(transport, answering, Census.TIMEOUT);
-        List<Peer> serving =
-                awaitOutcome(list, answering.stream().filter(canWrite).toList(), true);
+        awaitOutcome(list, answering.stream().filter(canWrite).toList(), true);
         List<String> holders = sources.keySet().stream().map(Peer::name).toList();
         return new Recovery(
                 list.lineage().id(),
@@ -175,40 +170,25 @@ final class RecoveryCommand {
                         .filter(member -> !holders.contains(member.name()))
                         .toList(),
                 present.stream().filter(canWrite.negate()).toList(),
-                serving,
+                group.members(),
                 false,
                 leftoversOf(answering, sources.keySet()));
     }
 
-    /** A founding loses nothing and ends no token. So this waits for one that a permit allows, and throws once that has led to a leader. */
-    private void awaitFoundingWithoutOne(Census census, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies)
-            throws IOException, InterruptedException {
-        List<Peer> absent = roster.group().members().stream()
-                .filter(member -> !replies.containsKey(Group.addressOf(member)))
+    /** Returns the named members, as the best copy has them. A stand-in is only a source. */
+    private static List<Peer> namedIn(Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
+        List<Holding> all = replies.values().stream()
+                .flatMap(reply -> reply.copies().stream())
                 .toList();
-        boolean hasBegun = replies.entrySet().stream()
-                .anyMatch(reply -> reply.getValue().pledge() != 0
-                        && census.has(
-                                reply.getKey(),
-                                before -> before.pledge() != reply.getValue().pledge()));
-        Map<Peer, CatalogRequest.Read.Reply> ofMembers = Maps.filterKeys(replies, roster.group()::contains);
-        if (absent.size() != 1
-                || (!hasBegun
-                        && new PermitReader(transport)
-                                .objection(roster, ofMembers)
-                                .isPresent())) {
-            return;
-        }
-        String name = absent.getFirst().name();
-        LOG.warn("The members are about to start by themselves without {}. Waiting up to a minute for that", name);
-        for (Stopwatch time = AwakeClock.startWatch();
-                time.elapsed().compareTo(TIME_TO_FOUND) < 0;
-                Thread.sleep(OperatorCalls.PAUSE)) {
-            if (hasConfirmedLeader(calls.census(replies.keySet()), Optional.of(roster))) {
-                throw new IOException("the members have started by themselves without " + name
-                        + ", so the catalog needs no recovery. No job is lost, and all tokens still work");
-            }
-        }
+        return Holding.credible(all, roster).stream()
+                .filter(held -> !held.isOfOtherCatalogThan(roster))
+                .map(Holding::copy)
+                .max(CopySummary.PREFERENCE)
+                .map(CopySummary::appointments)
+                .orElse(Appointments.UNKNOWN)
+                .among(roster.lineage().id(), roster.group())
+                .named(roster.group())
+                .members();
     }
 
     /** Returns the list that the answers agree on. A lone list that shows nothing of this cluster may be a backup's. */
@@ -251,30 +231,27 @@ final class RecoveryCommand {
 
     /** A leader makes a recovery needless only if its catalog has no rival. */
     private boolean hasConfirmedLeader(Census census, Optional<Roster> newest) {
-        // A leader that this command cannot reach is asked through its followers.
-        List<Peer> claimants = census.answers().keySet().stream()
-                .filter(node -> census.has(node, standing -> standing.run() != null))
-                .toList();
         return newest.filter(list -> idsIn(census).stream().allMatch(list.lineage()::covers))
                         .isPresent()
-                && !new CatalogRequest.ConfirmLeader()
-                        .sendToAll(transport, claimants, Census.TIMEOUT)
-                        .isEmpty();
+                && calls.hasConfirmedLeader(census);
     }
 
     /** Ends a recovery whose command was interrupted before the connection file showed it. */
     private Recovery reportEarlier(Roster list, Census census) throws IOException, InterruptedException {
-        Group group = list.group();
+        Group group = census.leader().isPresent() ? calls.named(census) : list.group();
         boolean isReached = known.stream().anyMatch(node -> census.has(node, standing -> standing.run() != null));
         if (list.recoveredUpTo() == 0
                 || !additions.stream().allMatch(group::contains)
-                || (known.size() == group.members().size()
-                        && known.stream().allMatch(group::contains)
+                || (group.members().stream().allMatch(new Group(known)::contains)
+                        && known.stream()
+                                .allMatch(node ->
+                                        group.contains(node) || list.group().contains(node))
                         && list.lineage().id().equals(catalogId))) {
             throw isReached
                     ? needless()
                     : new MovedCatalogException(group, list.lineage().id());
         }
+        awaitOutcome(list, List.of(), false);
         List<Peer> absent = known.stream().filter(node -> !group.contains(node)).toList();
         return new Recovery(
                 list.lineage().id(),
@@ -282,7 +259,7 @@ final class RecoveryCommand {
                 Optional.empty(),
                 absent,
                 List.of(),
-                awaitOutcome(list, List.of(), false),
+                group.members(),
                 true,
                 leftoversOf(census.answers().keySet(), Set.of()));
     }
@@ -302,8 +279,8 @@ final class RecoveryCommand {
         return node -> (roomy.isEmpty() ? free : roomy).containsKey(Group.addressOf(node));
     }
 
-    /** Waits until every member, or else each that answers, has the catalog, and the copies of some nodes are merged. Returns the members. */
-    private List<Peer> awaitOutcome(Roster list, List<Peer> holders, boolean needsAll)
+    /** Waits until every member, or else each that answers, has the catalog, and the copies of some nodes are merged. */
+    private void awaitOutcome(Roster list, List<Peer> holders, boolean needsAll)
             throws IOException, InterruptedException {
         Set<Peer> asked = Sets.union(Set.copyOf(list.group().members()), Set.copyOf(holders));
         for (Stopwatch time = AwakeClock.startWatch(); ; Thread.sleep(OperatorCalls.PAUSE)) {
@@ -323,7 +300,7 @@ final class RecoveryCommand {
             // A former member offers its copy once it has seen the leader and set that aside.
             boolean offered = overdue || census.standings().noneMatch(node -> node.holdsCopy() && node.run() == null);
             if (lagging.isEmpty() && offered && isMerged(census)) {
-                return members;
+                return;
             }
             if (overdue) {
                 requireWork(census, lagging, leader != null);

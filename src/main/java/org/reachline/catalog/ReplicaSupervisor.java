@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -59,6 +60,9 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     record FormerMembers(int version, List<Peer> peers) {}
 
+    /** A list of members that a run has drawn as the leader, and the confirmation of its lead after that. */
+    private record Draft(Replica run, Roster list, CompletableFuture<Void> confirmation) {}
+
     private final Transport transport;
     private final CatalogFolder folder;
     private final Seat seat;
@@ -77,6 +81,7 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private volatile @Nullable Roster stored;
     private @Nullable Replica caughtUp;
+    private @Nullable Draft draft;
 
     /** Whether the copy of the run that has caught up is marked as this node's original. */
     private boolean marked;
@@ -145,7 +150,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 seat.pledge(),
                 runner.replica()
                         .map(Replica::electsSlowly)
-                        .orElseGet(() -> seat.isAdmitted() || runner.isChanging() || copies.isInspecting()),
+                        .orElseGet(() -> seat.isAdmitted() || runner.isChanging() || copies.servesFounder()),
                 founder.awaitsRecovery() || isCatalogOfFileLost,
                 runner.replica().map(Replica::glance).orElse(null),
                 runner.soleRun().orElse(null));
@@ -332,24 +337,38 @@ final class ReplicaSupervisor implements AutoCloseable {
         issueListIfChanged(replica);
     }
 
-    /** The edition is drawn before the lead is confirmed, so that a deposed leader outranks no later change. */
+    /**
+     * The edition is drawn before the lead is confirmed, so that a deposed leader outranks no later change. Nobody hears of the list before it is on
+     * this member's disk.
+     */
     private void issueListIfChanged(Replica replica) throws IOException {
         Roster roster = seat.roster().orElseThrow();
-        Optional<Group> members = replica.settledMembers().filter(settled -> !settled.isSameAs(roster.group()));
-        if (members.isEmpty()) {
-            return;
+        Group members = replica.settledMembers()
+                .filter(settled -> !settled.isSameAs(roster.group()))
+                .orElse(null);
+        Draft drawn = draft;
+        if (members == null) {
+            draft = null;
+        } else if (drawn == null
+                || !drawn.run().equals(replica)
+                || !drawn.list().group().equals(members)) {
+            Roster next =
+                    roster.changedTo(members, replica.group(), replica.reach().position());
+            draft = lead.get()
+                    .map(held -> new Draft(replica, next, held.confirm()))
+                    .orElse(null);
+        } else if (drawn.confirmation().isDone()) {
+            draft = null;
+            if (!drawn.confirmation().isCompletedExceptionally()) {
+                store(seat.listing().choose(roster, drawn.list()));
+                seat.learn(drawn.list());
+            }
         }
-        Roster next =
-                roster.changedTo(members.get(), replica.group(), replica.reach().position());
-        boolean confirmed = lead.get()
-                .map(held -> held.confirm()
-                        .orTimeout(Census.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                        .handle((_, failure) -> failure == null)
-                        .join())
-                .orElse(false);
-        if (confirmed && replica.settledMembers().equals(members)) {
-            seat.learn(next);
-        }
+    }
+
+    private void store(Roster roster) throws IOException {
+        folder.writeRoster(roster);
+        stored = roster;
     }
 
     /** A full disk must not slow the other steps down. */
@@ -357,8 +376,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         try {
             Roster roster = seat.roster().orElse(null);
             if (roster != null && !roster.equals(stored) && copies.mayStore(roster)) {
-                folder.writeRoster(roster);
-                stored = roster;
+                store(roster);
             }
             if (sinceRescan.elapsed().compareTo(RESCAN_EVERY) >= 0) {
                 sinceRescan.reset().start();

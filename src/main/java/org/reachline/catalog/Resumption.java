@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * founded. For one thread.
  *
  * <p>The note covers the runs on this machine, but the member may have run elsewhere since. Such a run began with a
- * founding, which closes all members, or with a survey, which gives new tickets to a majority without this member. So there
+ * founding, which closes a majority, or with a survey, which gives new tickets to a majority without this member. So there
  * was none if enough members to make a majority with this one still have the tickets in its note.
  *
  * <p>A recovery closes only the members that answer. So it first waits out the {@link #LONGEST_BREAK}: whoever resumes after

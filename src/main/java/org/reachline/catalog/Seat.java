@@ -82,10 +82,10 @@ final class Seat {
     }
 
     synchronized void accept(CatalogRequest.Start start) {
-        learn(start.roster());
         Guard pledged = guard().filter(
                         held -> awaitsStart && held.group() == start.group().random())
                 .orElseThrow(() -> new IllegalStateException("this member is no longer pledged to that group"));
+        learn(start.roster());
         awaitsStart = false;
         order = new Order(start, pledged);
     }

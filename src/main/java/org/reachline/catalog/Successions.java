@@ -7,7 +7,7 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.platform.store.Cbor;
 
 /**
- * Which node has been added in place of which member. While a replacement is under way both are members, and only this
+ * Which node has been added in place of which member. While a replacement is under way both are named, and only this
  * note in the table tells it from a request that would leave the catalog one member short. A node
  * has one note, so it takes the place of one member, however many commands name it at once.
  */
@@ -19,7 +19,7 @@ final class Successions {
 
     private Successions() {}
 
-    /** Brings the note up to date with the members, and tells whether the replacement may go on. */
+    /** Brings the note up to date with the named members, and tells whether the replacement may go on. */
     static CompletableFuture<Boolean> note(Catalog.Lead lead, Group group, String former, String successor) {
         String key = PREFIX + successor;
         boolean begun = lead.get(key)

@@ -92,8 +92,21 @@ final class CatalogCommand {
                     @Nullable
                     List<String> additions,
             @Option(names = "--start-empty", description = "If no copy is found, go on without jobs and results.")
-                    boolean startEmpty)
+                    boolean startEmpty,
+            @Option(
+                            names = "--nothing-restored",
+                            description =
+                                    "State that no image or snapshot of a member's disk was put back, and that no recovery has run without the members that answer. The same catalog then starts again, with its members, its tokens and its connection file. It needs most members, each with its own folder.")
+                    boolean nothingRestored)
             throws IOException, InterruptedException {
+
+        if (nothingRestored) {
+            checkArgument(
+                    additions == null && !startEmpty,
+                    "--nothing-restored keeps the members and their jobs, so give neither nodes nor --start-empty with it");
+            restart(read(connection));
+            return;
+        }
         List<Peer> nodes = MemberAddresses.parse(Objects.requireNonNullElse(additions, List.of()));
         List<Leftover> unmerged = new ArrayList<>();
         change(connection, (admin, before) -> {
@@ -141,6 +154,17 @@ final class CatalogCommand {
             Optional<String> kept = new CatalogAdmin(transport, cluster.listing()).accept(holder, folder);
             out().println(kept.map(cause -> "The copy is kept: " + Printable.lines(cause))
                     .orElse("The copy's jobs and results are in the catalog."));
+        }
+    }
+
+    private void restart(ClusterFile cluster) throws IOException, InterruptedException {
+        try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
+            List<Peer> absent = new CatalogAdmin(transport, cluster.listing()).restart();
+            out().println(
+                            absent.isEmpty()
+                                    ? "The catalog serves."
+                                    : "The catalog serves again, without " + names(absent)
+                                            + " for now. All tokens and the connection file stay.");
         }
     }
 

@@ -1,150 +1,92 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
-import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.StdErr;
-import org.junitpioneer.jupiter.StdIo;
-import org.reachline.catalog.protocol.RestartPermit;
-import org.reachline.testing.KnownIssue;
+import org.reachline.catalog.protocol.Appointments;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
 
-/** The named members a, b and c have grown by the workers v and w. The worker x, if there is one, is the witness. */
+/** The first start on a catalog that release 0.7.0 has grown by the workers v and w. They and a have a write that b and c lack. */
 class GrownCatalogTest {
+    private static final String PERMIT = "catalog/restart-permit/2";
+
     @TempDir
     Path root;
 
     @Test
-    @StdIo
-    void imagesOfBothAppointedMembersDenyNothingWhileAThirdStaysAway(StdErr log) throws IOException {
-        try (TestGroup group = grownGroup("x")) {
-            group.backUpInTurn(List.of("v", "w"));
-            group.stop(List.of("b", "c"));
-            group.put("job", "acknowledged");
+    void itCountsTheAppointedMembersAndThenReleasesThem() throws Exception {
+        try (TestGroup group = stoppedGrownGroup()) {
+            group.wipe("a");
+            group.start(group.names);
+            group.assertStalls();
+
+            group.start(List.of("v", "w"));
+
+            assertThat(group.get(PERMIT)).isEqualTo("absent");
+            assertNamedMembersAreLeftWithTheWrite(group);
             group.cutPower();
-            group.restoreAsImage("v");
-            group.restoreAsImage("w");
-
-            group.start(List.of("b", "c", "v", "w", "x"));
-
-            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("x knows of later writes"));
-            assertThat(group.leads()).as("the leads that would deny the job").isEmpty();
-            group.start("a");
-            assertThat(group.get("job")).isEqualTo("acknowledged");
+            group.start(group.names);
+            assertThat(group.get("link/0")).isEqualTo("acknowledged");
         }
     }
 
     @Test
-    @StdIo
-    void theOthersDoNotStartAfterARecoveryOnOneMemberThatReachedTheWitness(StdErr log) throws Exception {
-        try (TestGroup group = grownGroup("x")) {
-            recoverOnOneMemberAndRestartTheOthers(group, List.of("b", "c", "v", "w"));
+    void withoutThemItNeedsOnlyTheOperatorsWord() throws Exception {
+        try (TestGroup group = stoppedGrownGroup()) {
+            group.start(group.names);
 
-            awaitTrue(() -> !group.leads().isEmpty()
-                    || group.member("b").isFormerMember()
-                    || log.capturedString().contains("the witness x"));
-            assertThat(group.leads()).as("the leads that would deny the job").isEmpty();
-            group.start("a");
-            assertThat(group.get("job")).isEqualTo("acknowledged");
+            assertThat(group.admin().restart()).map(Peer::name).containsExactly("v", "w");
+
+            assertNamedMembersAreLeftWithTheWrite(group);
+            assertThat(group.gaps()).isEmpty();
         }
     }
 
     @Test
-    @KnownIssue(
-            because = "the others see a power cut that one member has not survived, and that one sees their loss",
-            failsWith = "the recovered catalog's job")
-    void theOthersDenyNothingAfterARecoveryThatReachedNoFurtherNode() throws Exception {
-        try (TestGroup group = grownGroup("x")) {
-            recoverOnOneMemberAndRestartTheOthers(group, List.of("b", "c", "v", "w", "x"));
+    void powerCutsWhileTheyAreReleasedLoseNothing() throws Exception {
+        try (TestGroup group = stoppedGrownGroup()) {
+            group.healFromNowOn();
+            for (int members : List.of(4, 3)) {
+                group.start(List.of("a", "b", "c", "v", "w"));
+                awaitTrue(() -> group.names.stream()
+                        .flatMap(name -> group.run(name).stream())
+                        .anyMatch(run -> run.members().members().size() <= members));
+                group.cutPower();
+            }
+            group.start(List.of("a", "b", "c", "v", "w"));
 
-            assertThat(group.get("job")).as("the recovered catalog's job").isEqualTo("acknowledged");
+            assertNamedMembersAreLeftWithTheWrite(group);
+            assertThat(group.gaps()).isEmpty();
         }
     }
 
-    @Test
-    @KnownIssue(
-            because = "the named members may write once all workers are lost, and all that could tell went back",
-            failsWith = "the write of the named members")
-    void imagesOfMostNamedMembersDenyNothingWhileTheThirdStaysAway() throws IOException {
-        try (TestGroup group = grownGroup("x")) {
-            group.backUpInTurn(List.of("a", "b"));
-            group.stop(List.of("v", "w", "x"));
-            group.put("job", "acknowledged");
-            group.cutPower();
-            group.restoreAsImage("a");
-            group.restoreAsImage("b");
-
-            group.start(List.of("a", "b", "v", "w", "x"));
-
-            assertThat(group.get("job")).as("the write of the named members").isEqualTo("acknowledged");
-        }
-    }
-
-    @Test
-    void fourOfFiveStartWithoutAWitness() throws IOException {
-        try (TestGroup group = grownGroup()) {
-            group.put("job", "acknowledged");
-            group.cutPower();
-
-            group.start(List.of("b", "c", "v", "w"));
-
-            assertThat(group.get("job")).isEqualTo("acknowledged");
-        }
-    }
-
-    @Test
-    void withoutAWitnessTwoMembersMayBeLostOneAfterTheOther() throws IOException {
-        try (TestGroup group = grownGroup()) {
-            group.stop("b");
-            awaitTrue(() -> group.leads().values().stream()
-                    .anyMatch(lead -> lead.get(RestartPermit.KEY).isEmpty() && TestGroup.succeeds(lead.confirm())));
-
-            group.stop("c");
-
-            group.put("job", "acknowledged");
-        }
-    }
-
-    @Test
-    @KnownIssue(
-            because = "the two silent members may be starting the catalog with images of two of the others",
-            failsWith = "the write of a bare majority")
-    void withoutAWitnessTwoMembersMayBeLostAtOnce() throws IOException {
-        try (TestGroup group = grownGroup()) {
-            String leader = group.leader();
-
-            group.stop(group.except(leader).subList(0, 2));
-
-            assertThat(await(group.member(leader)::lead).confirm())
-                    .as("the write of a bare majority")
-                    .succeedsWithin(Duration.ofSeconds(2));
-        }
-    }
-
-    private static void recoverOnOneMemberAndRestartTheOthers(TestGroup group, List<String> down) throws Exception {
-        group.stop(down);
-        group.admin().recover(List.of(), false);
-        group.put("job", "acknowledged");
-        group.cutPower();
-        group.start(List.of("b", "c", "v", "w", "x"));
-    }
-
-    private TestGroup grownGroup(String... witnesses) throws IOException {
-        TestGroup group = new TestGroup(root, 3);
-        group.awaitAllCaughtUp();
-        group.start(List.of("v", "w"));
+    private static void assertNamedMembersAreLeftWithTheWrite(TestGroup group) {
         group.healFromNowOn();
-        group.awaitMembers("a", "b", "c", "v", "w");
-        group.start(List.of(witnesses));
-        awaitTrue(() -> group.awaitPermit().witnesses().size() == witnesses.length);
-        group.awaitPermit().members().names().forEach(group::awaitCaughtUp);
+        group.awaitMembers("a", "b", "c");
         group.awaitListStored();
+        assertThat(group.get("link/0")).isEqualTo("acknowledged");
+    }
+
+    private TestGroup stoppedGrownGroup() throws Exception {
+        TestGroup group = new TestGroup(root, 3);
+        group.add("v", "w");
+        group.awaitAllCaughtUp();
+        group.awaitListStored();
+        group.stop(List.of("b", "c"));
+        byte[] appointments =
+                Cbor.write(Map.of("catalogId", "", "appointed", Set.of("v", "w"), "displaced", List.of()));
+        awaitTrue(() -> group.leads().values().stream()
+                .anyMatch(lead -> TestGroup.succeeds(
+                        lead.write(Map.of(Appointments.KEY, appointments, PERMIT, new byte[1]), Set.of()))));
+        group.put("link/0", "acknowledged");
+        group.cutPower();
         return group;
     }
 }

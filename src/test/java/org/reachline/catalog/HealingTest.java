@@ -1,114 +1,206 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.MemoryNetwork;
 
 /** The leader changes the members by itself. Each node has a machine of its own. */
 class HealingTest {
+
     @TempDir
     Path root;
 
     @Test
-    void aSilentMemberIsReplacedByAWorkerUntilItReturns() throws IOException {
-        try (TestGroup group = withWorkers(3, "w")) {
-            group.put("job", "acknowledged");
-            group.stop("a");
-            group.awaitMembers("b", "c", "w");
+    void aSilentMemberIsReplacedByAWorkerUntilItReturnsAndStaysNamed() throws IOException {
+        try (TestGroup group = withStandInForA()) {
+            assertThat(group.named()).containsExactly("a", "b", "c");
             group.put("later", "acknowledged");
 
             group.start("a");
-            group.awaitMembers("a", "b", "c");
 
+            group.awaitMembers("a", "b", "c");
             assertThat(List.of(group.get("job"), group.get("later"))).containsOnly("acknowledged");
-            assertThat(group.awaitPermit().witnesses()).map(Peer::name).containsExactly("w");
         }
     }
 
     @Test
-    void threeMembersGrowToFiveAndOutliveTheLossOfAllWorkersAtOnce() throws IOException {
-        try (TestGroup group = withWorkers(3, "v", "w", "x")) {
-            group.awaitMembers("a", "b", "c", "v", "w");
-            awaitTrue(() -> !group.awaitPermit().witnesses().isEmpty());
+    void aStandInThatIsLostAsSoonAsItIsAMemberStopsNothing() throws IOException {
+        try (TestGroup group = withWorkers(5, "w")) {
+            group.stop(List.of("a", "b"));
+            RunStanding joined =
+                    await(() -> group.run("c").filter(run -> run.members().contains(peer("w"))));
+            group.stop("w");
 
-            group.stop(List.of("v", "w", "x"));
+            assertThat(joined.members().members()).hasSize(5);
             group.put("job", "acknowledged");
-            group.awaitMembers("a", "b", "c");
-            group.stop("a");
+        }
+    }
 
+    @Test
+    void aWorkerThatCannotWriteTakesNobodysPlace() throws IOException {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.start("v");
+            awaitTrue(() -> group.standing("v")
+                    .filter(node -> node.hasStored(new Group(group.peers())))
+                    .isPresent());
+            disks.fail(List.of("v"), Set.of(FaultyDisks.Operation.WRITE), 1);
+            group.healFromNowOn();
+            group.stop("a");
+            awaitTrue(() -> disks.errors() > 0);
+            assertThat(group.awaitRun(group.leader()).invited().names()).isEqualTo(group.names);
+
+            group.start("w");
+
+            group.awaitMembers("b", "c", "w");
+        }
+    }
+
+    @Test
+    void aStandInGivesItsPlaceUpWhenAllNodesStopSoTheNamedMembersStartAlone() throws IOException {
+        try (TestGroup group = withStandInForA()) {
+            awaitTrue(group.member("b")::mayBeNeededForHandOver);
+
+            group.leaving.addAll(group.runningNames());
+            group.awaitMembers("b", "c");
+            awaitTrue(() -> !group.member("b").isNeededForHandOver());
+            group.cutPower();
+
+            group.start(List.of("b", "c"));
             assertThat(group.get("job")).isEqualTo("acknowledged");
         }
     }
 
     @Test
-    void appointedMembersGiveTheirPlacesUpWhenAllNodesStopSoTheNamedOnesStartAlone() throws IOException {
-        try (TestGroup group = withWorkers(3, "v", "w")) {
-            group.awaitMembers("a", "b", "c", "v", "w");
-            awaitTrue(group.member("a")::mayBeNeededForHandOver);
-
-            group.leaving.addAll(group.runningNames());
-            group.awaitMembers("a", "b", "c");
-            awaitTrue(() -> !group.member("a").isNeededForHandOver());
-            group.stop(group.runningNames());
-
+    void aColdStartWithoutTheStandInNeedsOnlyTheOperatorsWord() throws Exception {
+        try (TestGroup group = withStandInForA()) {
+            group.cutPower();
             group.start(group.names);
-            group.put("job", "acknowledged");
+
+            assertThat(group.admin().restart()).containsExactly(peer("w"));
+
+            group.awaitMembers("a", "b", "c");
+            assertThat(group.get("job")).isEqualTo("acknowledged");
+            assertThat(group.gaps()).isEmpty();
         }
     }
 
     @Test
     void theOperatorMayReplaceAMemberThatTheLeaderHasReplacedAndItsReturnThenChangesNothing() throws Exception {
-        try (TestGroup group = withWorkers(3, "w")) {
-            group.stop("a");
-            group.awaitMembers("b", "c", "w");
+        try (TestGroup group = withStandInForA()) {
+            assertThat(group.replace("a", "x")).map(Peer::name).containsExactly("b", "c", "x");
 
-            List<Peer> members = group.replace("a", "x");
-
-            assertThat(members).contains(MemoryNetwork.peer("x"));
             group.awaitMembers("b", "c", "x");
-            assertThat(appointments(group)).isEqualTo(new Appointments("", Set.of(), List.of()));
+            assertThat(group.named()).containsExactly("b", "c", "x");
         }
     }
 
     @Test
-    void theOperatorMayNameAnAppointedMemberAsASuccessor() throws Exception {
-        try (TestGroup group = withWorkers(3, "v", "w")) {
-            group.awaitMembers("a", "b", "c", "v", "w");
-            group.stop("a");
+    void theOperatorMayNameTheStandInAsASuccessor() throws Exception {
+        try (TestGroup group = withStandInForA()) {
+            assertThat(group.admin().replace("a", peer("w"))).map(Peer::name).containsExactly("b", "c", "w");
 
-            group.admin().replace("a", MemoryNetwork.peer("v"));
-
-            group.awaitMembers("b", "c", "v");
+            assertThat(group.named()).containsExactly("b", "c", "w");
         }
     }
 
     @Test
-    void aWorkerThatWasAppointedOnceStaysWhenTheOperatorAddsIt() throws Exception {
-        try (TestGroup group = withWorkers(3, "w")) {
-            group.stop("a");
-            group.awaitMembers("b", "c", "w");
+    void aNamedMemberCannotSucceedADisplacedOneNorIsAStandInReplaced() throws IOException {
+        try (TestGroup group = withStandInForA()) {
+            group.start("x");
+
+            assertThatThrownBy(() -> group.admin().replace("a", peer("b"))).hasMessageContaining("a member already");
+            assertThatThrownBy(() -> group.admin().replace("w", peer("x"))).hasMessageContaining("only stands in");
+            assertThat(group.named()).containsExactly("a", "b", "c");
+        }
+    }
+
+    @Test
+    void aRunningMemberThatIsReplacedIsNamedNoMoreThoughItComesToStandIn() throws Exception {
+        try (TestGroup group = withStandInForA()) {
+            assertThat(group.replace("b", "x")).map(Peer::name).containsExactly("a", "c", "x");
+            group.stop("w");
+            group.awaitMembers("b", "c", "x");
+
+            assertThat(group.admin().replace("b", peer("x"))).map(Peer::name).containsExactly("a", "c", "x");
+            assertThat(group.named()).containsExactly("a", "c", "x");
+        }
+    }
+
+    @Test
+    void theMembersForTheConnectionFileHaveNoStandIn() throws Exception {
+        try (TestGroup group = withStandInForA()) {
+            assertThat(group.add("x")).map(Peer::name).containsExactly("a", "b", "c", "x");
+        }
+    }
+
+    @Test
+    void aWorkerThatHasStoodInStaysWhenTheOperatorAddsIt() throws Exception {
+        try (TestGroup group = withStandInForA()) {
             group.start("a");
             group.awaitMembers("a", "b", "c");
-            Group wanted = new Group(group.peers()).with(MemoryNetwork.peer("w"));
 
-            new CatalogRequest.Regroup(wanted)
-                    .call(group.network.join("operator"), MemoryNetwork.peer(group.leader()), Duration.ofMinutes(1));
+            group.admin().add(peer("w"));
 
-            assertThat(appointments(group).appointed()).isEmpty();
-            group.awaitMembers("a", "b", "c", "w");
+            assertThat(group.named()).containsExactly("a", "b", "c", "w");
         }
+    }
+
+    @Test
+    void aRestoreGoesOnWithTheNamedMembersAndPromotesNoStandIn() throws Exception {
+        try (TestGroup group = withStandInForA()) {
+            group.cutPower();
+            group.backUp("b");
+            for (String name : List.of("a", "c", "w")) {
+                group.wipe(name);
+            }
+            group.restore("b");
+            group.start(List.of("a", "b", "c", "w"));
+
+            assertThat(group.recoverFromTheseDisks(group.peers()).members()).isEqualTo(group.peers());
+
+            group.awaitMembers("a", "b", "c");
+            assertThat(group.named()).containsExactly("a", "b", "c");
+            assertThat(group.get("job")).isEqualTo("acknowledged");
+        }
+    }
+
+    @Test
+    void aChangeOfSecretWaitsForNoNodeOfTheFileThatHasLeftTheMembers() throws IOException {
+        try (TestGroup group = withStandInForA()) {
+            group.cutPower();
+
+            for (String name : List.of("b", "c", "w")) {
+                group.start(name, new Listing("another certificate", group.peers()));
+            }
+
+            assertThat(group.get("job")).isEqualTo("acknowledged");
+        }
+    }
+
+    private TestGroup withStandInForA() throws IOException {
+        TestGroup group = withWorkers(3, "w");
+        group.put("job", "acknowledged");
+        group.stop("a");
+        group.awaitMembers("b", "c", "w");
+        group.awaitListStored();
+        group.awaitAllCaughtUp();
+        return group;
     }
 
     private TestGroup withWorkers(int members, String... workers) throws IOException {
@@ -117,13 +209,5 @@ class HealingTest {
         group.start(List.of(workers));
         group.healFromNowOn();
         return group;
-    }
-
-    private static Appointments appointments(TestGroup group) {
-        String leader = group.leader();
-        return Appointments.of(
-                await(group.member(leader)::lead).get(Appointments.KEY),
-                "",
-                group.awaitRun(leader).members());
     }
 }

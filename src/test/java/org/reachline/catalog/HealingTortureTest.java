@@ -14,21 +14,22 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.protocol.Group;
 import org.slf4j.LoggerFactory;
 
 /**
- * Random faults under steady writes, while the leader changes the members and the witnesses by itself. A minority's worth of disks keeps going back
- * to older images. The seed fixes the faults, though not the threads' timing. For a long run, set {@code -Dreachline.torture.rounds} and {@code
- * -Dreachline.torture.seed}.
+ * Random faults under steady writes, while the leader changes the members by itself. A minority's worth of disks keeps going back to older images.
+ * After other power cuts a node stays away, and the operator says that nothing was restored. The seed fixes the faults, though not the threads' timing.
+ * For a long run, set {@code -Dreachline.torture.rounds} and {@code -Dreachline.torture.seed}.
  */
 class HealingTortureTest {
     private static final int ROUNDS = Integer.getInteger("reachline.torture.rounds", 1);
     private static final long SEED = Long.getLong("reachline.torture.seed", 1);
     private static final int FAULTS_PER_ROUND = 4;
-    private static final int FULL_SIZE = 5;
+
     private static final List<String> WORKERS = List.of("v", "w", "x");
 
-    /** The longer ones outlast the waits for an absent member, and for its replacement. */
+    /** The longer ones outlast the wait for a silent member. */
     private static final List<Integer> PAUSES_MILLIS = List.of(100, 4_000, 4_000, 8_000);
 
     @TempDir
@@ -36,7 +37,7 @@ class HealingTortureTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
-    void noAcknowledgedWriteIsLostAndNoOperatorIsNeeded(int named) throws IOException {
+    void noAcknowledgedWriteIsLostAndNoRecoveryIsNeeded(int named) throws Exception {
         SplittableRandom random = new SplittableRandom(SEED * 10 + named);
         History history = new History(random.split());
         try (TestGroup group = new TestGroup(root, named)) {
@@ -45,7 +46,6 @@ class HealingTortureTest {
             List<String> badDisks = group.names.subList(0, named / 2);
             group.start(WORKERS);
             group.healFromNowOn();
-            group.awaitPermit();
             for (int round = 0; round < ROUNDS; round++) {
                 for (int fault = 0; fault < FAULTS_PER_ROUND; fault++) {
                     Collections.shuffle(nodes, random);
@@ -64,18 +64,21 @@ class HealingTortureTest {
 
     private static void inject(
             TestGroup group, List<String> shuffled, List<String> badDisks, History history, SplittableRandom random)
-            throws IOException {
+            throws Exception {
         switch (random.nextInt(6)) {
             case 0 -> group.stop(shuffled.subList(0, 1 + random.nextInt(2)));
             case 1 -> group.leads().keySet().forEach(group.network::isolate);
             case 2 -> {
                 // The power goes at about the time at which the leader replaces a member.
                 calmDown(group, shuffled, history);
-                group.stop(group.awaitRun(group.leader()).members().names().get(random.nextInt(FULL_SIZE)));
-                write(group, history, 6_500 + random.nextInt(2_000));
-                cutPower(group, shuffled, shuffled.getFirst(), List.of());
+                group.stop(group.names.get(random.nextInt(group.names.size())));
+                write(group, history, 6_000 + random.nextInt(1_000));
+                restartWithoutOne(group, shuffled);
             }
-            case 3 -> cutPower(group, shuffled, shuffled.getFirst(), List.of());
+            case 3 -> {
+                calmDown(group, shuffled, history);
+                restartWithoutOne(group, shuffled);
+            }
             default -> {
                 // The last writes reach the bad disks, and as few others as the members allow.
                 calmDown(group, shuffled, history);
@@ -96,15 +99,29 @@ class HealingTortureTest {
         }
     }
 
-    /** Ends all faults, and waits until the catalog has all its named members, five in all, and a permit. */
+    /** Ends all faults, and waits until the catalog has just its named members. */
     private static void calmDown(TestGroup group, List<String> nodes, History history) throws IOException {
         group.network.heal();
         startAllOf(group, nodes);
         TestGroup.awaitTrue(() -> {
             history.write(group.leads());
-            List<String> members = group.awaitPermit().members().names();
-            return members.size() == FULL_SIZE && members.containsAll(group.names);
+            return group.names.stream()
+                    .allMatch(name -> group.standing(name)
+                            .filter(node -> node.hasStored(new Group(group.peers()))
+                                    && node.run() != null
+                                    && node.run().caughtUp())
+                            .isPresent());
         });
+    }
+
+    /** The command may refuse only if the absent node is one of just two members. */
+    private static void restartWithoutOne(TestGroup group, List<String> shuffled) throws Exception {
+        cutPower(group, shuffled, shuffled.getFirst(), List.of());
+        try {
+            group.admin().restart();
+        } catch (IOException refusal) {
+            assertThat(refusal).hasMessageFindingMatch("needs most of the members \\[., .]");
+        }
     }
 
     private static void cutPower(TestGroup group, List<String> nodes, String absent, List<String> images)

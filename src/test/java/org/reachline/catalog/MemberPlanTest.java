@@ -3,33 +3,37 @@ package org.reachline.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.catalog.protocol.Appointments;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 
 /** Each node is a letter, and a capital one runs on the machine of the small one. The first member leads. */
 class MemberPlanTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            # claim                                      | members | appointed | displaced | quiet | gone | workers | next
-            three grow on five machines                  | abc     | ''        | ''        | ''    | ''   | vw      | v
-            three do not grow to four                    | abc     | ''        | ''        | ''    | ''   | vV      | ''
-            an only member does not grow                 | a       | ''        | ''        | ''    | ''   | vwxy    | ''
-            nothing grows while a member is in doubt     | abc     | ''        | ''        | c     | ''   | vw      | ''
-            a successor comes before the removal         | abc     | ''        | ''        | c     | c    | v       | v
-            then the silent member goes                  | abcv    | v         | ''        | c     | c    | ''      | c
-            no successor is on the machine of a member  | abc     | ''        | ''        | c     | c    | AB      | ''
-            a named member is never just removed         | abcde   | ''        | ''        | e     | e    | ''      | ''
-            a displaced member returns                   | abv     | v         | c         | ''    | ''   | c       | c
-            then the worker on its machine goes          | abzVWZ  | VWZ       | ''        | ''    | ''   | ''      | Z
-            the leader is the last to be removed         | vabcdew | vw        | ''        | ''    | ''   | ''      | w
-            no live member goes while another is in doubt| abcv    | v         | ''        | c     | ''   | ''      | ''
+            # claim                                       | members | appointed | displaced | quiet | gone | workers | next
+            three do not grow                             | abc     | ''        | ''        | ''    | ''   | vwx     | ''
+            a member in doubt is awaited                  | abc     | ''        | ''        | c     | ''   | v       | ''
+            of three the silent member goes first         | abc     | ''        | ''        | c     | c    | v       | c
+            then the stand-in comes                       | ab      | ''        | c         | ''    | ''   | v       | v
+            to four the stand-in comes first              | abcd    | ''        | ''        | d     | d    | v       | v
+            then the silent member goes                   | abcdv   | v         | ''        | d     | d    | ''      | d
+            two of five are replaced one by one           | abce    | ''        | d         | e     | e    | vw      | v
+            no stand-in is on the machine of a member     | abc     | ''        | ''        | c     | c    | AB      | ''
+            a named member is never just removed          | abcde   | ''        | ''        | e     | e    | ''      | ''
+            a lost stand-in goes without a successor      | abv     | v         | c         | v     | v    | ''      | v
+            but no write comes to have fewer copies       | abcw    | w         | de        | w     | w    | ''      | ''
+            a displaced member returns                    | abv     | v         | c         | ''    | ''   | c       | c
+            but not while the majority would need it      | abv     | v         | c         | v     | ''   | c       | ''
+            it comes before a worker                      | ab      | ''        | c         | ''    | ''   | vc      | c
+            then the worker on its machine goes           | abzVWZ  | VWZ       | ''        | ''    | ''   | ''      | Z
+            a grown catalog shrinks, its leader last      | vabcw   | vw        | ''        | ''    | ''   | ''      | w
+            no live member goes while another is in doubt | abcv    | v         | ''        | c     | ''   | ''      | ''
             """)
     void theNextChangeIsRight(
             String claim,
@@ -42,7 +46,7 @@ class MemberPlanTest {
             String next) {
         MemberPlan plan = new MemberPlan(
                 new Group(peers(members)),
-                new Appointments("", names(appointed), peers(displaced)),
+                new Appointments("", names(appointed), peers(displaced), null),
                 members.substring(0, 1),
                 names(quiet),
                 names(gone),
@@ -53,26 +57,12 @@ class MemberPlanTest {
     }
 
     @Test
-    void noWitnessIsOnTheMachineOfAMemberThatMayReturn() {
-        MemberPlan plan = new MemberPlan(
-                new Group(peers("abc")),
-                new Appointments("", Set.of(), List.of()),
-                "a",
-                names("c"),
-                names("c"),
-                Set.of(),
-                peers("Cw"));
+    void theAppointedMembersThatARecoveryByAnEarlierReleaseHasNamedStayNamed() {
+        Appointments noted = new Appointments("", names("vw"), peers("d"), null);
 
-        assertThat(plan.witnesses()).isEqualTo(peers("w"));
-    }
-
-    @Test
-    void aRecoveryNamesTheAppointedMembersOnlyIfTooFewNamedOnesAreLeft() {
-        Optional<byte[]> noted = Optional.of(Cbor.write(new Appointments("", names("vw"), peers("d"))));
-
-        assertThat(Appointments.of(noted, "recovered", new Group(peers("abcvw"))))
-                .isEqualTo(new Appointments("recovered", names("vw"), List.of()));
-        assertThat(Appointments.of(noted, "recovered", new Group(peers("avw"))).appointed())
+        assertThat(noted.among("recovered", new Group(peers("abcvw"))))
+                .isEqualTo(new Appointments("recovered", names("vw"), List.of(), null));
+        assertThat(noted.among("recovered", new Group(peers("avw"))).appointed())
                 .isEmpty();
     }
 

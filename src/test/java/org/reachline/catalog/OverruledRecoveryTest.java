@@ -45,13 +45,15 @@ class OverruledRecoveryTest {
                 source.copy(),
                 CHANGED,
                 Map.of(
-                        RETURNING, new CatalogRequest.Read.Reply(1, List.of(source), true),
-                        SURVIVOR, new CatalogRequest.Read.Reply(0, List.of(survivors), true)));
+                        RETURNING, new CatalogRequest.Read.Reply(1, List.of(source), true, 0),
+                        SURVIVOR, new CatalogRequest.Read.Reply(0, List.of(survivors), true, 0)));
     }
 
     private static Holding holding(GroupId group, Roster list) {
         Position last = new Position(1, 100);
         return new Holding(
-                new CopySummary(group, CopySummary.Condition.READ, true, last, last, 1, 1, 1, Set.of()), list, true);
+                new CopySummary(group, CopySummary.Condition.READ, true, last, last, 1, 1, 1, Set.of(), null),
+                list,
+                true);
     }
 }

@@ -4,406 +4,290 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.StdErr;
-import org.junitpioneer.jupiter.StdIo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.GroupId;
-import org.reachline.catalog.protocol.RestartPermit;
-import org.reachline.platform.store.Folders;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
-import org.reachline.testing.MemoryNetwork;
 
-/** All machines restart, and the member e stays away. The worker w is the witness. */
+/** All machines restart, and a minority of the members stays away. The keys {@code link/} are never merged. */
 class PowerCutTest {
-    private static final List<String> RETURNING = List.of("a", "b", "c", "d", "w");
 
     @TempDir
     Path root;
 
-    @Test
-    void fourOfFiveServeWithoutEndingTokensAndTheFifthRejoins() throws IOException {
-        try (TestGroup group = witnessedGroup(5)) {
-            group.put("job", "acknowledged");
-            group.cutPower();
-
-            group.start(RETURNING);
-
-            assertThat(group.get("job")).isEqualTo("acknowledged");
-            group.put("later", "acknowledged");
-            group.start("e");
-            group.awaitCaughtUp("e");
-            group.cutPower();
-            group.start(group.names);
-            assertThat(group.get("later")).isEqualTo("acknowledged");
-            assertThat(HistoryGaps.of(await(group.member(group.leader())::lead)))
-                    .isEmpty();
-        }
-    }
-
-    @Test
-    void groupsThatOnlyTheAbsentMemberRemembersNeverOutrankTheOneFoundedWithoutIt() throws IOException {
-        try (TestGroup group = witnessedGroup(5)) {
-            group.cutPower();
-            for (String name : group.except("e")) {
-                group.backUp(name);
-            }
-            // Only e will remember these two foundings. The images of c and d stand for members that they never
-            // reached.
-            group.stopHealing();
-            for (int founding = 0; founding < 2; founding++) {
-                group.start(group.names);
-                group.names.forEach(group::awaitCaughtUp);
-                group.cutPower();
-            }
-            for (String name : group.except("e")) {
-                group.restoreAsImage(name);
-            }
-            group.start(RETURNING);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void theMembersWaitUntilTheOperatorSaysThatNothingWasRestoredAndThenLoseNothing(int members) throws Exception {
+        try (TestGroup group = withWorker(members)) {
+            List<String> absent = group.names.subList(0, members / 2);
+            List<String> lagging = group.names.subList(members / 2 + 1, members);
+            group.stop(lagging);
             group.put("link/0", "acknowledged");
             group.cutPower();
-
-            group.start(group.names);
-
-            assertThat(group.get("link/0")).as("a key that is never merged").isEqualTo("acknowledged");
-        }
-    }
-
-    /** A founding that only the absent member remembers leaves just such a serial on the witness. */
-    @Test
-    void aGroupFoundedWithoutAMemberOutranksEverySerialThatItsWitnessHasReserved() throws Exception {
-        try (TestGroup group = witnessedGroup(5)) {
-            long reserved = new CatalogRequest.Reserve(group.awaitPermit().number(), 7 * GroupId.LEAP)
-                    .call(group.network.join("founder"), MemoryNetwork.peer("w"), Duration.ofMinutes(1));
-            group.stop(List.of("d", "e"));
-            group.put("job", "attested");
-            group.cutPower();
-
-            group.start(RETURNING);
-
-            assertThat(group.awaitRun(group.leader()).group().serial()).isGreaterThan(reserved);
-        }
-    }
-
-    @Test
-    @StdIo
-    void anEmptyDiskDoesNotCountAmongTheMembersThatHaveReturned(StdErr log) throws IOException {
-        try (TestGroup group = witnessedGroup(5)) {
-            group.cutPower();
-            group.wipe("d");
-
-            group.start(RETURNING);
-
-            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("their own, sound disks"));
-            assertThat(group.leads()).isEmpty();
-        }
-    }
-
-    @Test
-    @StdIo
-    void membersThatARecoveryGaveUpDoNotStartWithAWitnessThatKnowsOfIt(StdErr log) throws Exception {
-        try (TestGroup group = witnessedGroup(5)) {
-            group.stop(group.except("e"));
-            List<Peer> recovered = group.admin().recover(List.of(), false).members();
-            group.put("job", "acknowledged");
-            group.stop("w");
-            group.start("w", recovered);
-            awaitTrue(() -> group.member("w").listedMembers().equals(recovered));
-            group.stop("e");
-
-            group.start(group.except("e"));
-
-            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("the witness w"));
-            assertThat(group.leads()).as("the leads that would deny the job").isEmpty();
-        }
-    }
-
-    @Test
-    void aWitnessThatStopsBesideABareMajorityIsReleasedFirst() throws IOException {
-        try (TestGroup group = witnessedGroup(3)) {
-            group.stop(group.except(group.leader()).getFirst());
-
-            group.leaving.add("w");
-            assertThat(group.member("w").mayBeNeededForHandOver()).isTrue();
-            awaitTrue(() -> group.leads().values().stream()
-                    .anyMatch(lead -> lead.get(RestartPermit.KEY).isEmpty()));
-            awaitTrue(() -> !group.member("w").isNeededForHandOver());
-            group.stop("w");
-
-            group.put("job", "acknowledged");
-        }
-    }
-
-    @Test
-    void aWitnessThatStopsWhileItIsBeingMadeAMemberIsReleasedFirst() throws IOException {
-        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
-                TestGroup group = witnessedGroup(3)) {
-            Path note = group.folder("w").resolve("attested");
-            disks.hang((_, file) -> file.startsWith(group.folder("w")) && !file.startsWith(note));
-            try {
-                group.stop(group.except(group.leader()).getFirst());
-                awaitTrue(() -> group.awaitRun(group.leader()).joining() != null);
-
-                group.leaving.add("w");
-
-                awaitTrue(() -> group.leads().values().stream()
-                        .anyMatch(lead -> lead.get(RestartPermit.KEY).isEmpty()));
-                assertThat(group.awaitRun(group.leader()).joining())
-                        .as("the node that is still being added")
-                        .isNotNull();
-            } finally {
-                disks.mend();
-            }
-        }
-    }
-
-    @Test
-    @KnownIssue(
-            because = "a member and a witness that are silent may be starting the catalog with an image of the other",
-            failsWith = "the write of a bare majority")
-    void aBareMajorityWritesOnWithoutItsLastWitness() throws IOException {
-        try (TestGroup group = witnessedGroup(3)) {
-            String leader = group.leader();
-
-            group.stop(List.of("w", group.except(leader).getFirst()));
-
-            assertThat(await(group.member(leader)::lead).confirm())
-                    .as("the write of a bare majority")
-                    .succeedsWithin(Duration.ofSeconds(5));
-        }
-    }
-
-    @Test
-    @StdIo
-    @KnownIssue(
-            because = "a write may be only on the two appointed members, and on a named one that is now an older image",
-            failsWith = "the leads of the named members")
-    void theNamedMembersStartWithoutBothAppointedOnes(StdErr log) throws IOException {
-        try (TestGroup group = new TestGroup(root, 3)) {
-            group.awaitAllCaughtUp();
-            group.start(List.of("v", "w"));
-            group.healFromNowOn();
-            group.awaitMembers("a", "b", "c", "v", "w");
-            group.awaitPermit();
-            group.awaitListStored();
-            group.cutPower();
-
-            group.start(group.names);
-
-            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("No answer from"));
-            assertThat(group.leads()).as("the leads of the named members").isNotEmpty();
-        }
-    }
-
-    @Test
-    void theyStartThoughTheLeaderLostItsNetworkBeforeItsPower() throws IOException {
-        try (TestGroup group = witnessedGroup(5)) {
-            group.put("job", "acknowledged");
-            String leader = group.leader();
-            String absent = group.except(leader).getFirst();
-            group.runningNames().forEach(group.network::leave);
-            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-            group.cutPower();
-
-            group.start(group.except(absent));
+            group.start(group.except(absent.toArray(String[]::new)));
             group.start("w");
+            group.assertStalls();
 
-            assertThat(group.get("job")).isEqualTo("acknowledged");
-        }
-    }
+            assertThat(group.admin().restart()).map(Peer::name).isEqualTo(absent);
 
-    @Test
-    void oneOfThreeMayRestartWhileAnotherIsDead() throws IOException {
-        try (TestGroup group = witnessedGroup(3)) {
-            group.stop("a");
-            group.put("job", "acknowledged");
-            group.stop("b");
-
-            group.start("b");
-
-            assertThat(group.get("job")).isEqualTo("acknowledged");
-        }
-    }
-
-    @Test
-    @StdIo
-    void theyWaitIfTheWitnessKnowsOfAWriteThatTwoImagesHaveLost(StdErr log) throws IOException {
-        try (TestGroup group = witnessedGroup(5)) {
-            group.backUpInTurn(List.of("a", "b"));
-            writeOnlyToTwoOlderImagesAndTheAbsentMember(group);
-
-            group.start(RETURNING);
-
-            awaitTrue(() -> log.capturedString().contains("the witness w knows of later writes"));
-            assertThat(group.leads()).isEmpty();
-            group.start("e");
-            assertThat(group.get("job")).isEqualTo("acknowledged");
-        }
-    }
-
-    @Test
-    @StdIo
-    void theyWaitIfAllThatReturnAreImagesThoughTheWriteNeededNoWitness(StdErr log) throws IOException {
-        try (TestGroup group = witnessedGroup(3)) {
-            group.backUpInTurn(List.of("a", "b"));
-            group.put("job", "acknowledged");
-            group.awaitWitnessed();
+            assertThat(group.get("link/0")).isEqualTo("acknowledged");
+            group.put("link/1", "acknowledged");
+            group.start(absent);
+            group.awaitMembers(group.names.toArray(String[]::new));
+            group.names.forEach(group::awaitCaughtUp);
+            group.awaitNoLeftovers(group.names);
             group.cutPower();
-            group.restoreAsImage("a");
-            group.restoreAsImage("b");
+            group.start(group.names);
+            assertThat(group.get("link/1")).isEqualTo("acknowledged");
+            assertThat(group.gaps()).isEmpty();
+            assertThat(group.member(group.leader()).id()).isEmpty();
+        }
+    }
 
+    @Test
+    void imagesOfAllThatReturnDenyNothingWhileTheOtherStaysAway() throws IOException {
+        try (TestGroup group = withWorker(3)) {
+            goBackToImagesBeforeAWrite(group);
             group.start(List.of("a", "b", "w"));
+            group.assertStalls();
 
-            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("w knows of later writes"));
-            assertThat(group.leads()).as("the leads that would deny the job").isEmpty();
             group.start("c");
             assertThat(group.get("job")).isEqualTo("acknowledged");
         }
     }
 
     @Test
-    void aWitnessThatCannotWriteIsGivenUpBeforeAWriteNeedsIt() throws IOException {
-        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
-                TestGroup group = witnessedGroup(3)) {
-            Path note = group.folder("w").resolve("attested");
-            disks.hang((operation, file) -> operation == FaultyDisks.Operation.FORCE && file.startsWith(note));
-            try {
-                group.put("early", "acknowledged");
-                awaitTrue(() -> group.leads().values().stream()
-                        .anyMatch(lead -> lead.get(RestartPermit.KEY).isEmpty()));
+    void theOthersDoNotStartAfterARecoveryOnOneMemberThatReachedNoFurtherNode() throws Exception {
+        try (TestGroup group = withWorker(3)) {
+            group.stop(List.of("b", "c", "w"));
+            group.admin().recover(List.of(), false);
+            group.put("job", "acknowledged");
+            group.cutPower();
+            group.start(List.of("b", "c", "w"));
+            group.assertStalls();
 
-                group.stop("a");
+            group.start("a");
+            assertThat(group.get("job")).isEqualTo("acknowledged");
+        }
+    }
 
-                group.put("job", "acknowledged");
-            } finally {
-                disks.mend();
-            }
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aBareMajorityThatKeepsRunningWritesOnWithoutAnyWorker(int members) throws IOException {
+        try (TestGroup group = withWorker(members)) {
+            String leader = group.leader();
+            group.stop(group.except(leader).subList(0, members / 2));
+            group.stop("w");
+
+            group.put("job", "acknowledged");
         }
     }
 
     @Test
-    @StdIo
-    void aWitnessThatWasRestoredFromABackupShowsNothing(StdErr log) throws IOException {
-        try (TestGroup group = witnessedGroup(5)) {
-            group.backUpInTurn(List.of("a", "b"));
-            group.awaitWitnessed();
-            group.backUp("w");
-            writeOnlyToTwoOlderImagesAndTheAbsentMember(group);
-            group.restore("w");
+    void aMemberThatKeptRunningIsTheSourceIfTheOtherHasRebooted() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            List<String> followers = group.except(group.leader());
+            group.stop(followers.getFirst());
+            group.put("link/0", "acknowledged");
+            group.stop(followers.getLast());
+            group.start(followers.getFirst());
 
-            group.start(RETURNING);
+            group.admin().restart();
 
-            awaitTrue(() -> log.capturedString().contains("the witness w is silent too, or has lost its disk"));
+            assertThat(group.get("link/0")).isEqualTo("acknowledged");
+            assertThat(group.gaps()).isEmpty();
+        }
+    }
+
+    @Test
+    void eachMemberMayBeTheAbsentOneInTurn() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            for (String absent : group.names) {
+                group.cutPower();
+                group.start(group.except(absent));
+                group.admin().restart();
+                group.put("link/" + absent, "acknowledged");
+            }
+            group.cutPower();
+            group.start(group.names);
+
+            assertThat(group.names).map(name -> group.get("link/" + name)).containsOnly("acknowledged");
+            group.awaitNoLeftovers(group.names);
+            assertThat(group.gaps()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"empty", "copied", "damaged", "away"})
+    void aMemberWithoutItsOwnSoundFolderDoesNotCount(String fault) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "acknowledged");
+            group.put("later", "written");
+            group.put("last", "written");
+            group.awaitAllCaughtUp();
+            group.cutPower();
+            switch (fault) {
+                case "empty" -> group.wipe("b");
+                case "copied" -> {
+                    group.backUp("b");
+                    group.restore("b");
+                }
+                case "damaged" -> CopyFiles.damage(group, "b", "acknowledged");
+                default -> {}
+            }
+            group.start(fault.equals("away") ? List.of("a") : List.of("a", "b"));
+
+            assertThatThrownBy(group.admin()::restart).hasMessageContainingAll("nothing was changed", "only [a]");
             assertThat(group.leads()).isEmpty();
         }
     }
 
     @Test
-    @KnownIssue(
-            because = "all that could tell went back with the disks, or is away",
-            failsWith = "the write since the images")
-    void imagesOfTwoMembersAndTheWitnessDenyNothingWhileAThirdStaysAway() throws IOException {
-        try (TestGroup group = witnessedGroup(5)) {
-            group.backUpInTurn(List.of("a", "b"));
-            group.awaitWitnessed();
-            // A link keeps the file's identity, as an image does.
-            Path note = Folders.list(group.folder("w").resolve("attested")).getFirst();
-            Path image = Files.createLink(root.resolve("note"), note);
-            writeOnlyToTwoOlderImagesAndTheAbsentMember(group);
-            Folders.deleteIfExists(note.getParent());
-            Files.createDirectories(note.getParent());
-            Files.move(image, note);
-
-            group.start(RETURNING);
-
-            assertThat(group.get("job")).as("the write since the images").isEqualTo("acknowledged");
-        }
-    }
-
-    @Test
-    void aHastyRecoveryWaitsForTheMembersToStartByThemselvesAndEndsNoToken() throws IOException {
-        try (TestGroup group = witnessedGroup(5)) {
+    void aNodeThatKnowsOfARecoveryContradictsTheOperator() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.stop(List.of("b", "c"));
+            String id = group.admin().recover(List.of(), false).catalogId();
             group.cutPower();
-            group.start(RETURNING);
-            RETURNING.forEach(name -> await(() -> group.standing(name)));
+            group.start("b");
+            group.start("c", new Listing("certificate", List.of(peer("a")), id));
 
-            assertThatThrownBy(() -> group.admin().recover(List.of(), false)).hasMessageContaining("needs no recovery");
-
-            assertThat(HistoryGaps.of(await(group.member(group.leader())::lead)))
-                    .isEmpty();
+            assertThatThrownBy(group.admin()::restart).hasMessageContaining("a recovery has run");
         }
     }
 
     @Test
-    void aWriteToABareMajorityWaitsForAWitness() throws IOException {
-        try (TestGroup group = witnessedGroup(3)) {
+    void theNewestListCountsThoughOnlyAFormerMemberHasAnOlderOne() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.stop("c");
+            group.replace("c", "d");
+            group.cutPower();
+            group.start(List.of("a", "c"));
+
+            assertThatThrownBy(group.admin()::restart).hasMessageContainingAll("[a, b, d]", "only [a]");
+        }
+    }
+
+    @Test
+    void aWriteThatTheAbsentMemberLaterShowsIsMergedAndEndsAllTokens() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            goBackToImagesBeforeAWrite(group);
+            group.start(List.of("a", "b"));
+            group.admin().restart();
+            assertThat(group.gaps()).isEmpty();
+
+            group.start("c");
+
+            awaitTrue(() -> group.get("job").equals("acknowledged"));
+            assertThat(group.gaps()).hasSize(1);
+        }
+    }
+
+    @Test
+    void groupsThatOnlyTheAbsentMemberRemembersNeverOutrankTheOneFoundedWithoutIt() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.cutPower();
+            group.backUp("a");
+            group.backUp("b");
+            for (int founding = 0; founding < 2; founding++) {
+                group.start(group.names);
+                group.awaitAllCaughtUp();
+                group.cutPower();
+            }
+            group.restoreAsImage("a");
+            group.restoreAsImage("b");
+            group.start(List.of("a", "b"));
+            group.admin().restart();
+            group.put("link/0", "acknowledged");
+
+            group.cutPower();
+            group.start(group.names);
+            assertThat(group.get("link/0")).isEqualTo("acknowledged");
+        }
+    }
+
+    /** A founding that broke off leaves just this, and perhaps its list on the absent member. */
+    @Test
+    void aGroupOutranksEverySerialThatAMemberHasReserved() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.cutPower();
+            new CatalogFolder(group.folder("b")).writeReserved(7 * GroupId.LEAP);
+            group.start(group.names);
+
             String leader = group.leader();
-            group.network.isolate("w");
-            group.network.isolate(group.except(leader).getFirst());
-
-            CompletableFuture<Void> write = await(group.member(leader)::lead).confirm();
-
-            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-            assertThat(write).isNotCompleted();
-            group.network.heal();
-            group.put("job", "acknowledged");
+            assertThat(await(() -> group.standing(leader)).roster().edition().number())
+                    .isGreaterThan(7 * GroupId.LEAP);
         }
     }
 
     @Test
-    void aMajorityIsEnoughAgainOnceTheWitnessHasGone() throws IOException {
-        try (TestGroup group = witnessedGroup(3)) {
-            group.stop("w");
-            awaitTrue(() -> group.leads().values().stream()
-                    .anyMatch(lead -> lead.get(RestartPermit.KEY).isEmpty()));
+    void aMemberThatWasClosedDoesNotResumeBesideOneThatWasOnlyCutOff() throws Exception {
+        try (TestGroup group = TestGroup.keepingMemory(root, 3)) {
+            group.put("job", "acknowledged");
+            group.awaitAllCaughtUp();
+            List<String> followers = group.except(group.leader());
+            String closed = followers.getFirst();
+            group.stop(followers.getLast());
+            Roster list = await(() -> group.standing(closed)).roster();
+            new CatalogRequest.Close(7, list).call(group.network.join("operator"), peer(closed), Duration.ofMinutes(1));
+            group.stop(closed);
+            group.start(closed);
 
+            group.assertNoLeadOn(List.of(closed));
+            assertThat(group.run(closed)).isEmpty();
+        }
+    }
+
+    @Test
+    void aCatalogThatServesIsLeftAsItIs() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
             group.stop("a");
+            GroupId before = group.awaitRun(group.leader()).group();
 
-            group.put("job", "acknowledged");
+            assertThat(group.admin().restart()).isEmpty();
+
+            assertThat(group.awaitRun(group.leader()).group()).isEqualTo(before);
         }
     }
 
-    @Test
-    void aRecoveryNeedsNoWitness() throws Exception {
-        try (TestGroup group = witnessedGroup(3)) {
-            group.put("job", "acknowledged");
-            group.awaitCaughtUp("a");
-            group.cutPower();
-            group.start("a");
-
-            group.admin().recover(List.of(), false);
-
-            assertThat(group.get("job")).isEqualTo("acknowledged");
-        }
-    }
-
-    /** The members c and d lag, and a and b go back to their backups from before the write. */
-    private static void writeOnlyToTwoOlderImagesAndTheAbsentMember(TestGroup group) throws IOException {
-        group.stop(List.of("c", "d"));
+    private static void goBackToImagesBeforeAWrite(TestGroup group) throws IOException {
+        group.awaitCaughtUp("c");
+        group.cutPower();
+        group.backUp("a");
+        group.backUp("b");
+        group.start(group.names);
         group.put("job", "acknowledged");
+        // A follower learns of a commit with the next write.
+        group.put("later", "acknowledged");
+        group.awaitAllCaughtUp();
         group.cutPower();
         group.restoreAsImage("a");
         group.restoreAsImage("b");
     }
 
-    private TestGroup witnessedGroup(int members) throws IOException {
+    private TestGroup withWorker(int members) throws IOException {
         TestGroup group = new TestGroup(root, members);
         group.awaitAllCaughtUp();
         group.start("w");
         group.healFromNowOn();
-        assertThat(group.awaitPermit().witnesses()).hasSize(1);
-        group.names.forEach(group::awaitCaughtUp);
         return group;
     }
 }

@@ -151,7 +151,7 @@ class RepeatedChangeTest {
                     TestGroup.listing(group.peers()),
                     MemberTuning.DEFAULT,
                     Optional.empty())) {
-                var _ = new CatalogRequest.Regroup(new Group(List.of(peer("a"), peer("spare"))))
+                var _ = new CatalogRequest.Regroup(new Group(List.of(peer("a"), peer("spare"))), false)
                         .send(group.network.join("interrupted"), peer("a"), Duration.ofMinutes(5));
                 await(() -> group.run("a").filter(leader -> leader.joining() != null));
 
@@ -168,7 +168,7 @@ class RepeatedChangeTest {
             AtomicInteger parts = new AtomicInteger();
             startRefusing(group, "small", call -> isPartOfSnapshot(call) && parts.incrementAndGet() % 2 == 0);
 
-            assertThatThrownBy(new CatalogRequest.Regroup(new Group(List.of(peer("a"), peer("small"))))
+            assertThatThrownBy(new CatalogRequest.Regroup(new Group(List.of(peer("a"), peer("small"))), false)
                             .send(group.network.join("first"), peer(group.leader()), Duration.ofMinutes(2))::join)
                     .hasMessageContaining("keeps breaking off: small: java.io.IOException: refused");
 
@@ -190,7 +190,7 @@ class RepeatedChangeTest {
             }
             awaitTrue(() -> {
                 group.leads().keySet().forEach(leader -> {
-                    var _ = new CatalogRequest.Regroup(new Group(group.peers()).without(leader))
+                    var _ = new CatalogRequest.Regroup(new Group(group.peers()).without(leader), false)
                             .send(group.network.join("operator"), peer(leader), Duration.ofSeconds(1));
                 });
                 return group.names.stream().anyMatch(name -> standsOutside(group, name));

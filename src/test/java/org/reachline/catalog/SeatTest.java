@@ -36,6 +36,24 @@ class SeatTest {
         assertThatThrownBy(() -> seat.accept(start())).hasMessageContaining("no longer pledged");
     }
 
+    /** No seed has that list in its label, so it must not outrank the one that has closed the member. */
+    @Test
+    void aStartThatComesTooLateLeavesNoListBehind() {
+        Roster own = CopyFiles.recoveredByEarlierRelease(THREE.without("b"), Instant.now());
+        seat.pledge(new CatalogRequest.Close(GROUP.random(), own));
+        seat.learn(LIST);
+        var late = new CatalogRequest.Start(
+                GROUP,
+                own.knownBy(Set.of("certificate")),
+                1,
+                peer("a"),
+                start().source(),
+                CatalogRequest.Start.Past.GAP);
+
+        assertThatThrownBy(() -> seat.accept(late)).hasMessageContaining("no longer pledged");
+        assertThat(seat.roster()).contains(LIST);
+    }
+
     /** It may have voted in that group meanwhile, which a second seed would undo. */
     @Test
     void aMemberThatHasRejoinedTakesNoLateStartOfTheSameGroup() {
@@ -119,7 +137,7 @@ class SeatTest {
 
     private static CatalogRequest.Start start() {
         CopySummary source = new CopySummary(
-                GroupId.NONE, CopySummary.Condition.READ, true, Position.NONE, Position.NONE, 0, 0, 0, Set.of());
-        return new CatalogRequest.Start(GROUP, LIST, 1, peer("a"), source, false);
+                GroupId.NONE, CopySummary.Condition.READ, true, Position.NONE, Position.NONE, 0, 0, 0, Set.of(), null);
+        return new CatalogRequest.Start(GROUP, LIST, 1, peer("a"), source, CatalogRequest.Start.Past.WHOLE);
     }
 }

@@ -46,8 +46,8 @@ class SeedingTest {
         copies.load();
         Roster roster = seat.roster().orElseThrow();
         CopySummary offered = copies.inspect(roster).getFirst().copy();
-        CatalogRequest.Start start =
-                new CatalogRequest.Start(new GroupId(1, 1), roster, 1, Group.addressOf(peer("a")), offered, false);
+        CatalogRequest.Start start = new CatalogRequest.Start(
+                new GroupId(1, 1), roster, 1, Group.addressOf(peer("a")), offered, CatalogRequest.Start.Past.WHOLE);
         try (network) {
             PagedTable loan = loanOf(0);
             copies.doubtAll();

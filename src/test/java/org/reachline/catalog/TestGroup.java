@@ -36,8 +36,6 @@ import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
-import org.reachline.catalog.protocol.Reach;
-import org.reachline.catalog.protocol.RestartPermit;
 import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.store.Folders;
@@ -223,25 +221,16 @@ final class TestGroup implements AutoCloseable {
                         standing(name).filter(node -> node.hasStored(members)).isPresent()));
     }
 
-    /** Waits until the present members may be founded without one of them. */
-    RestartPermit awaitPermit() {
-        return await(() -> leads().entrySet().stream()
-                .flatMap(lead -> RestartPermit.of(lead.getValue().get(RestartPermit.KEY), "").stream()
-                        .filter(permit ->
-                                permit.allowsFoundingOf(awaitRun(lead.getKey()).invited())
-                                        && succeeds(lead.getValue().confirm())))
-                .findAny());
+    /** Returns the names of the members that the operator has named. */
+    List<String> named() {
+        return await(() -> leads().values().stream().findAny()).named(List.of()).stream()
+                .map(Peer::name)
+                .toList();
     }
 
-    /** Waits until all witnesses know of the last write. Their notes then stay as they are until the next. */
-    void awaitWitnessed() {
-        RestartPermit permit = awaitPermit();
-        RunStanding goal = awaitRun(leader());
-        Reach last = new Reach(goal.group(), goal.last(), 0);
-        awaitTrue(() -> permit.attesting(Reach.NONE).sendToAll(observer, permit.witnesses(), PATIENCE).values().stream()
-                        .filter(known -> !last.isBeyond(known))
-                        .count()
-                == permit.witnesses().size());
+    /** Returns the gaps in the catalog's history, each of which has ended all tokens. */
+    Set<String> gaps() {
+        return HistoryGaps.of(await(() -> member(leader()).lead()));
     }
 
     /** Starts nodes, makes them members, and returns all members. */
@@ -308,23 +297,6 @@ final class TestGroup implements AutoCloseable {
 
     void cutPower() {
         stop(runningNames());
-    }
-
-    /** Stops one member after the other for a backup, and waits until the members and their witnesses are as before. */
-    void backUpInTurn(List<String> members) throws IOException {
-        RestartPermit before = awaitPermit();
-        for (String name : members) {
-            stop(name);
-            backUp(name);
-            start(name);
-            // On a busy machine it may have been away for long enough to be replaced.
-            awaitCaughtUp(name);
-            awaitTrue(() -> {
-                RestartPermit now = awaitPermit();
-                return now.members().equals(before.members()) && now.witnesses().equals(before.witnesses());
-            });
-            before.members().names().forEach(this::awaitCaughtUp);
-        }
     }
 
     void wipe(String name) throws IOException {

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,8 +17,10 @@ import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.leftover.LeftoverMerger;
 import org.reachline.catalog.leftover.MergeReceipts;
 import org.reachline.catalog.leftover.PagedTable;
+import org.reachline.catalog.protocol.Appointments;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.raft.MemberTuning;
+import org.reachline.catalog.raft.Salvage;
 import org.reachline.platform.transport.Transport;
 
 /**
@@ -65,12 +68,15 @@ final class TestNode implements AutoCloseable {
     private record Union(Catalog.Lead lead) implements LeftoverMerger {
         @Override
         public boolean recognizes(PagedTable leftover) throws IOException {
-            Set<String> keys = leftover.fingerprints("").keySet();
+            Set<String> keys = Sets.filter(
+                    leftover.fingerprints("").keySet(),
+                    key -> !key.equals(Salvage.ACKNOWLEDGED) && !key.equals(Appointments.KEY));
             return keys.isEmpty() || !Collections.disjoint(keys, lead.sizes("").keySet());
         }
 
         @Override
         public Optional<String> merge(PagedTable leftover) throws IOException {
+            HistoryGaps.noteThoseShownBy(leftover, lead).join();
             Set<String> held = lead.sizes("").keySet();
             for (String key : leftover.fingerprints("").keySet()) {
                 if (!held.contains(key) && !NEVER_MERGED.matcher(key).matches()) {

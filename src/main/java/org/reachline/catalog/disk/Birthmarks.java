@@ -144,7 +144,7 @@ public record Birthmarks(Path register) {
         return times.lastModifiedTime().compareTo(times.creationTime()) < 0;
     }
 
-    static String rightName(Path mark) throws IOException {
+    private static String rightName(Path mark) throws IOException {
         long birthNanos = Files.readAttributes(mark, BasicFileAttributes.class)
                 .creationTime()
                 .to(TimeUnit.NANOSECONDS);

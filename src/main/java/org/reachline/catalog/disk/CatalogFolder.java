@@ -29,6 +29,8 @@ public record CatalogFolder(Path folder) {
     private static final int ROSTER_VERSION = 2;
     private static final int WITNESSED_VERSION = 1;
     private static final String WITNESSED = "witness";
+    private static final int RESERVED_VERSION = 1;
+    private static final String RESERVED = "reserved";
     private static final String RETIRED = "merged-";
 
     /** Earlier releases named a copy after its generation, so any number is a copy's name. */
@@ -118,6 +120,15 @@ public record CatalogFolder(Path folder) {
 
     public void writeRoster(Roster roster) throws IOException {
         writeNote(rosterFile(), ROSTER_VERSION, roster);
+    }
+
+    /** Returns the highest serial of a group that a founder has reserved here, or 0. */
+    public long readReserved() throws IOException {
+        return readNote(folder.resolve(RESERVED), RESERVED_VERSION, Long.class).orElse(0L);
+    }
+
+    public void writeReserved(long serial) throws IOException {
+        writeNote(folder.resolve(RESERVED), RESERVED_VERSION, serial);
     }
 
     public Optional<Witnessed> readWitnessed() throws IOException {

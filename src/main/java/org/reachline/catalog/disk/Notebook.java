@@ -103,6 +103,14 @@ public final class Notebook {
         return change -> update(run, change);
     }
 
+    /** Voids the tickets by which other members could bear the note out. Its run must be closed, and changes it no more. */
+    public synchronized void ruleOutResumption() throws IOException {
+        runs++;
+        if (note != null) {
+            store(note.withoutTickets());
+        }
+    }
+
     /** Deletes the stored note. If that throws, this process keeps no more notes. */
     public synchronized void erase() throws IOException {
         stored = null;

@@ -20,7 +20,7 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
     /** A rejoining member's question to one that runs. The {@code run} is drawn anew for each attempt. */
     record Ask(String asker, long run) implements CatalogRequest<RunStanding> {}
 
-    /** The first round of a founding: stop any run, and wait for this group. */
+    /** The first round of a founding: stop any run for good, and wait for this group. */
     record Close(long group, Roster roster) implements CatalogRequest<Boolean> {}
 
     /** Asks which copies a node has of a list's catalog. This is the second round of a founding, once all members are closed. */
@@ -30,13 +30,25 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
          *
          * @param pledge its {@linkplain MemberStanding#pledge pledge} as it was after the reading
          * @param isOriginal whether its disk is the one on which it last acknowledged writes, as far as it can tell
+         * @param reserved the highest serial that it has {@linkplain Reserve reserved}, or 0
          */
-        public record Reply(long pledge, List<Holding> copies, boolean isOriginal) {}
+        public record Reply(long pledge, List<Holding> copies, boolean isOriginal, long reserved) {}
     }
 
+    /** Has a member that is pledged to a group store its serial, under which a list of members is about to be issued. */
+    record Reserve(GroupId group) implements CatalogRequest<Boolean> {}
+
     /** The last round of a founding: if still pledged, seed the group from a copy, and run from this term on. */
-    record Start(GroupId group, Roster roster, long term, Peer holder, CopySummary source, boolean afterGap)
+    record Start(GroupId group, Roster roster, long term, Peer holder, CopySummary source, Past past)
             implements CatalogRequest<Boolean> {
+        /** Whether the source holds all that was acknowledged. */
+        public enum Past {
+            WHOLE,
+            /** It does if the operator's word is right. */
+            VOUCHED_FOR,
+            GAP
+        }
+
         public Position position() {
             return new Position(term, Position.SEED_INDEX);
         }
@@ -70,26 +82,24 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
         public record Reply(boolean supports, long ticket) {}
     }
 
-    /** Asks the leader to add or remove one member. */
-    record Regroup(Group wanted) implements CatalogRequest<Group> {}
+    /**
+     * Asks the leader to add or remove one member.
+     *
+     * @param keepsNames whether the same nodes are named afterwards, as when a leader changes the members by itself
+     */
+    record Regroup(Group wanted, boolean keepsNames) implements CatalogRequest<Group> {}
 
     /** Tells the leader of a replacement, before and after each step. The reply is whether it may go on. */
     record Succession(String former, String successor) implements CatalogRequest<Boolean> {}
 
-    /** Tells the leader that the operator has decided whether a node is a member, so that no leader undoes that. */
-    record Decided(String name) implements CatalogRequest<Boolean> {}
+    /** Tells the leader that the operator has named a member, or has given up a node that is none. The reply is the named members. */
+    record Decided(String name, boolean isNamed) implements CatalogRequest<Group> {}
 
-    /** Asks the leader whether it is releasing an appointed member or a witness that leaves. */
+    /** Asks the leader for the named members. */
+    record Named() implements CatalogRequest<Group> {}
+
+    /** Asks the leader whether it is releasing a stand-in that leaves. */
     record IsHandingOver() implements CatalogRequest<Boolean> {}
-
-    /** Makes a node a witness of a new {@link RestartPermit}. */
-    record Enrol(long permit, Reach reach) implements CatalogRequest<Boolean> {}
-
-    /** Has a permit's witness store that the log goes at least this far. The reply is the furthest that it has stored. */
-    record Attest(String catalogId, long permit, Reach reach) implements CatalogRequest<Reach> {}
-
-    /** Has a permit's witness store a serial for a founding without a member, beyond one that the founder has seen. That serial is the reply. */
-    record Reserve(long permit, long seen) implements CatalogRequest<Long> {}
 
     /** The operator's question to the leader for a small value of the table. One that is absent has no bytes. */
     record Get(String key) implements CatalogRequest<byte[]> {}

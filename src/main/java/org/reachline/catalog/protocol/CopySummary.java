@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a copy holds.
@@ -16,6 +17,7 @@ import java.util.function.Predicate;
  * @param changedAtMillis when it last changed, by its leader's clock, or 0 if it never did
  * @param bytes the size of its values
  * @param someJobs the least fingerprints of its records of jobs. Copies with many jobs in common share some of these.
+ * @param appointments as its table has them, unless its members have never been changed
  */
 public record CopySummary(
         GroupId group,
@@ -26,7 +28,8 @@ public record CopySummary(
         long digest,
         long changedAtMillis,
         long bytes,
-        Set<Long> someJobs) {
+        Set<Long> someJobs,
+        @Nullable Appointments appointments) {
     /** Every release has stored the record of a job under this prefix. */
     public static final String JOB_PREFIX = "job/";
 
@@ -66,14 +69,7 @@ public record CopySummary(
     }
 
     public static CopySummary unusable(GroupId group, Position acknowledged) {
-        return new CopySummary(group, Condition.UNUSABLE, false, Position.NONE, acknowledged, 0, 0, 0, Set.of());
-    }
-
-    /** Tells whether it holds the committed writes up to a reach. A later group starts from all that an earlier one has acknowledged. */
-    public boolean reaches(Reach committed) {
-        return group.equals(committed.group())
-                ? last.compareTo(committed.position()) >= 0
-                : group.serial() > committed.group().serial();
+        return new CopySummary(group, Condition.UNUSABLE, false, Position.NONE, acknowledged, 0, 0, 0, Set.of(), null);
     }
 
     public boolean hasHadLeader() {

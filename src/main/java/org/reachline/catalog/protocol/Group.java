@@ -2,10 +2,12 @@ package org.reachline.catalog.protocol;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.platform.transport.Peer;
@@ -56,6 +58,13 @@ public record Group(List<Peer> members) {
     public Group without(String name) {
         return new Group(
                 members.stream().filter(member -> !member.name().equals(name)).toList());
+    }
+
+    /** Returns the node that another group has or lacks. Throws unless there is just one. */
+    public Peer onlyDifferenceTo(Group other) {
+        Set<Peer> changed = Sets.symmetricDifference(Set.copyOf(members), Set.copyOf(other.members));
+        checkArgument(changed.size() == 1, "the members are now %s", names());
+        return changed.iterator().next();
     }
 
     public List<String> names() {

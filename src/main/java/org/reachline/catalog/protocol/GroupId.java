@@ -11,7 +11,7 @@ import java.util.UUID;
 public record GroupId(long serial, long random) {
     public static final GroupId NONE = new GroupId(0, 0);
 
-    /** A founding without a member raises the serial by this, which is more than all foundings that it can have missed. */
+    /** A founding without a member raises the serial by this, so that it outranks that member's copy even if the others are older images. */
     public static final long LEAP = 1L << 32;
 
     /** Returns the name under which Ratis knows the group, and keeps its log. */

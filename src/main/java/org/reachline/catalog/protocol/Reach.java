@@ -2,9 +2,6 @@ package org.reachline.catalog.protocol;
 
 /** How far a catalog's committed writes went. */
 public record Reach(GroupId group, Position position, long changedAtMillis) {
-    /** Is beyond no other. */
-    public static final Reach NONE = new Reach(GroupId.NONE, Position.NONE, 0);
-
     public boolean isBeyond(Reach other) {
         return group.equals(other.group)
                 ? position.compareTo(other.position) > 0

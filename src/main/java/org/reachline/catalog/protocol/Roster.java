@@ -16,7 +16,7 @@ import org.reachline.platform.transport.Peer;
 /**
  * A list of the catalog's members. Every node stores the newest that it has heard of, and passes it on.
  *
- * @param madeIn the {@linkplain GroupId#random group} whose leader issued it after a change of members, or else 0
+ * @param madeIn the {@linkplain GroupId#random group} that issued it, after a change of members or at its founding, or else 0
  * @param recoveredUpTo the last recovery has accepted what the copies of groups up to this {@linkplain GroupId#serial
  *     serial} have lost. It is 0 if there was none.
  * @param seen the addresses at which there are or may have been members. The leader keeps calling them.

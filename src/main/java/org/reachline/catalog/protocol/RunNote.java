@@ -54,6 +54,10 @@ public record RunNote(
         return new RunNote(group, members, term, log, latest, committed, uptimeSeconds);
     }
 
+    public RunNote withoutTickets() {
+        return new RunNote(group, members, term, log, List.of(), committed, uptimeSeconds);
+    }
+
     public RunNote at(long uptime) {
         return new RunNote(group, members, term, log, tickets, committed, uptime);
     }

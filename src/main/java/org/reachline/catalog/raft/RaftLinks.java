@@ -88,12 +88,6 @@ final class RaftLinks implements RaftServerRpc {
         return freeBytes.getOrDefault(member, Long.MAX_VALUE);
     }
 
-    /** Returns up to which index a follower has synced this leader's log. */
-    long matchIndex(String member) {
-        FollowerInfo follower = followers.get(RaftPeerId.valueOf(member));
-        return follower == null ? RaftLog.INVALID_LOG_INDEX : follower.getMatchIndex();
-    }
-
     boolean hasAnsweredLastCall(String member) {
         return answers.getOrDefault(member, false);
     }

@@ -1,11 +1,9 @@
 package org.reachline.catalog.raft;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -148,7 +146,8 @@ public final class Replica implements AutoCloseable {
                 0,
                 table.changedAtMillis(),
                 table.bytes(),
-                Set.of());
+                Set.of(),
+                StoredCopy.appointmentsIn(table));
     }
 
     /** Returns how much disk space a majority of the members have left, as far as this member has heard. */
@@ -200,12 +199,6 @@ public final class Replica implements AutoCloseable {
         } catch (IllegalStateException logHasClosed) {
             return false;
         }
-    }
-
-    /** Tells whether this leader knows a member to have synced a committed entry. */
-    public boolean hasSyncedOn(Peer member, long index) {
-        return members().contains(member)
-                && (member.name().equals(self.name()) ? hasSynced(index) : links.matchIndex(member.name()) >= index);
     }
 
     /** Tells whether this member has no leader, and gives elections more time since its syncs are slow. */
@@ -303,9 +296,9 @@ public final class Replica implements AutoCloseable {
      */
     public CompletableFuture<Void> regroup(Group wanted) throws IOException {
         Group current = members();
-        Set<Peer> changed = Sets.symmetricDifference(Set.copyOf(current.members()), Set.copyOf(wanted.members()));
-        checkArgument(changed.size() == 1, "the members are now %s", current.names());
-        checkState(joining.compareAndSet(null, changed.iterator().next()), "another change of members is under way");
+        checkState(
+                joining.compareAndSet(null, current.onlyDifferenceTo(wanted)),
+                "another change of members is under way");
         Setbacks setbacks = links.setbacksOfNewcomer();
         setbacks.reset();
         try {

@@ -16,6 +16,8 @@ import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Reach;
+import org.reachline.platform.store.Cbor;
 
 /**
  * All that can be read of a copy, for a merge. It has the writes behind any damage too, and those of a log whose snapshot
@@ -28,7 +30,21 @@ public record Salvage(Table table, boolean whole) {
     /** Is in the table unless the copy is whole. */
     public static final String INCOMPLETE = "catalog/incomplete";
 
+    /** Has the {@link Reach} of the writes that the copy knew to be committed, if there are any. */
+    public static final String ACKNOWLEDGED = "catalog/acknowledged";
+
     public static Salvage of(Copy copy, GroupId group) throws IOException {
+        Salvage found = read(copy, group);
+        Position mark = copy.readWatermark().position();
+        if (mark.index() > Position.SEED_INDEX) {
+            long changedAtMillis = found.table.changedAtMillis();
+            byte[] reach = Cbor.write(new Reach(group, mark, changedAtMillis));
+            found.table.apply(Changes.encode(Map.of(ACKNOWLEDGED, reach), Set.of()), changedAtMillis);
+        }
+        return found;
+    }
+
+    private static Salvage read(Copy copy, GroupId group) throws IOException {
         StoredCopy stored;
         try {
             stored = StoredCopy.read(copy, group);

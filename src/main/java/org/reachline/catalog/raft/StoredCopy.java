@@ -4,10 +4,12 @@ import com.google.common.collect.Ordering;
 import java.io.IOException;
 import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.Appointments;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
@@ -75,6 +77,16 @@ public record StoredCopy(Table table, CopySummary summary) {
                                 .leastOf(
                                         table.fingerprints(CopySummary.JOB_PREFIX)
                                                 .values(),
-                                        SAMPLED_JOBS))));
+                                        SAMPLED_JOBS)),
+                        appointmentsIn(table)));
+    }
+
+    /** A damaged value must not hide the rest of the table. */
+    static @Nullable Appointments appointmentsIn(Table table) {
+        try {
+            return table.get(Appointments.KEY).map(Appointments::read).orElse(null);
+        } catch (IOException _) {
+            return Appointments.UNKNOWN;
+        }
     }
 }

@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.reachline.catalog.Catalog;
+import org.reachline.catalog.HistoryGaps;
 import org.reachline.catalog.StoredReceipts;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.leftover.LeftoverMerger;
@@ -75,6 +76,7 @@ public final class LeftoverImporter implements LeftoverMerger {
     public Optional<String> merge(PagedTable leftover) throws IOException {
         // The comparison sees only completed writes, and an earlier merge may have left some under way.
         await(lead.confirm());
+        await(HistoryGaps.noteThoseShownBy(leftover, lead));
         // This comes first, or else the jobs might expire as they arrive.
         Optional<Duration> retention = leftover.readIfWhole(RetentionLedger.KEY).map(RetentionLedger::keptIn);
         long shortenings = RetentionLedger.shorteningsIn(leftover.readIfWhole(RetentionLedger.SHORTENINGS_KEY));

@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.leftover.Leftover;
@@ -123,11 +122,8 @@ public final class Leader {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
             metrics.review();
             catalog.noteWorkers(scheduler.workers());
-            Set<String> appointed = catalog.appointed();
-            // The operator cannot know whom to restart with another retention, if appointed members count too.
-            List<Peer> named = lead.catalogMembers().get().stream()
-                    .filter(member -> !appointed.contains(member.name()))
-                    .toList();
+            // A stand-in has no say, and the member that it stands for keeps its own.
+            List<Peer> named = catalog.named(lead.catalogMembers().get());
             lead.jobs().forgetOldJobs(retention.review(named).orElse(FOR_EVER));
             if (scheduler.settled()) {
                 lost.review();

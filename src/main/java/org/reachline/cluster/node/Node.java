@@ -191,7 +191,7 @@ public final class Node implements AutoCloseable {
                 && watch.elapsed().compareTo(HANDOVER) < 0);
     }
 
-    /** If a whole cluster is stopped, its appointed members are removed first, so that the named ones can start again without them. A witness stays while a bare majority needs it. */
+    /** If a whole cluster is stopped, its stand-ins are removed first, so that the named members can start again without them. */
     private boolean catalogNeedsMe(Duration waited) {
         return waited.compareTo(TIME_TO_HEAR_FAREWELLS) < 0 || catalog.isNeededForHandOver();
     }

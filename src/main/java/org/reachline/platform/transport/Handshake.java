@@ -35,7 +35,7 @@ final class Handshake extends ByteToMessageDecoder {
     private static final String PRODUCT = "reachline/";
 
     /** Ends with the version of the wire format. */
-    private static final byte[] PROTOCOL = (PRODUCT + "7\n").getBytes(UTF_8);
+    private static final byte[] PROTOCOL = (PRODUCT + "8\n").getBytes(UTF_8);
 
     private static final int NONCE_BYTES = 16;
     private static final int PROOF_BYTES = 32;

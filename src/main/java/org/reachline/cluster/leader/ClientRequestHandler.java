@@ -188,7 +188,7 @@ public final class ClientRequestHandler {
                 leftovers.get()));
     }
 
-    /** Fails unless the node is up, and another would be left to take work. */
+    /** Fails unless the node is up, and another would be left to take work. It counts as drained at once, since the next request may come before its own word. */
     public CompletableFuture<ClusterStatus.NodeStatus> nodeToDrain(String name) {
         return confirmed(() -> {
             List<ClusterStatus.NodeStatus> nodes = scheduler.nodes();
@@ -197,6 +197,7 @@ public final class ClientRequestHandler {
                     .findFirst()
                     .orElse(null);
             if (node != null && !ClusterStatus.worksOnlyOn(List.of(name), nodes)) {
+                scheduler.drain(name);
                 return node;
             }
             requireSettled();

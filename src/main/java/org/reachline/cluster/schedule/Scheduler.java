@@ -131,6 +131,11 @@ public final class Scheduler {
         drivers.all().forEach(job -> job.seekLastResort(fleet, lead.notes()));
     }
 
+    /** Gives a node no more work. The node itself tells later leaders so. */
+    public void drain(String node) {
+        fleet.find(node).ifPresent(fleet::drain);
+    }
+
     /** Tells whether a node is drained, and may therefore go for good. The catalog misses a member all the same. */
     public boolean isDrained(String node) {
         return fleet.find(node)

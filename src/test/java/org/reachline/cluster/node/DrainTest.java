@@ -74,6 +74,17 @@ class DrainTest {
     }
 
     @Test
+    void theLastNodeIsNotDrainedThoughTheOthersHaveYetToHearOfTheirDrains() {
+        Simulation cluster = Simulation.settled(3);
+        List<String> names =
+                cluster.nodes.stream().map(node -> node.peer.name()).toList();
+        names.subList(0, 2).forEach(name -> cluster.ask(desk -> desk.nodeToDrain(name)));
+
+        assertThatThrownBy(() -> cluster.ask(desk -> desk.nodeToDrain(names.getLast())))
+                .hasMessageContaining("the last node that takes work");
+    }
+
+    @Test
     void aNodeThatHasYetToJoinANewLeaderIsAskedForAgainAndNotCalledDown() {
         Simulation cluster = Simulation.settled(5);
         SimulatedNode late = cluster.nodes.getLast();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +45,18 @@ class MembersRetentionTest {
         cluster.catalog.members = workers;
         cluster.time.pass(2_000);
         restart(workers, SHORT_MILLIS);
+        assertKeptForLong();
+    }
+
+    @Test
+    void aMemberKeepsItsSayWhileAWorkerStandsInForIt() {
+        List<Peer> others = cluster.members.subList(0, 2);
+        cluster.node(cluster.members.getLast()).stop();
+        cluster.catalog.named = Optional.of(cluster.members);
+        cluster.catalog.members = List.of(others.getFirst(), others.getLast(), cluster.nodes.get(3).peer);
+        cluster.catalog.elect(others.getFirst());
+        cluster.time.pass(2_000);
+        restart(cluster.catalog.members, SHORT_MILLIS);
         assertKeptForLong();
     }
 

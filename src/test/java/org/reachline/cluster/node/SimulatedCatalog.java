@@ -39,6 +39,10 @@ final class SimulatedCatalog {
     final TreeMap<String, byte[]> durable = new TreeMap<>();
     private final SimulatedTime time;
     List<Peer> members;
+
+    /** The members that the operator has named, if workers stand in for some. */
+    Optional<List<Peer>> named = Optional.empty();
+
     long freeBytes = Long.MAX_VALUE;
     private final FenceWatch fence;
     private Term current;
@@ -140,6 +144,11 @@ final class SimulatedCatalog {
         @Override
         public SortedMap<String, Integer> sizes(String prefix) {
             return Maps.transformValues(scan(prefix), value -> value.length);
+        }
+
+        @Override
+        public List<Peer> named(List<Peer> present) {
+            return named.orElse(present);
         }
 
         @Override

@@ -156,7 +156,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Checking the catalog's ids, and trying to break them](catalog-ids-review.md)
 - [Short checks beside a paused leader](a-paused-leader.md)
 - [Keeping the lead while syncs are slow](slow-syncs.md)
-- [Starting again without one member, and healing the members](restart-permits.md)
+- [Starting again without one member, and healing the members](restart-permits.md), and [why that was undone](waiting-is-the-default.md)
 - [Two builds in one cluster](rolling-upgrades.md)
 - [Keeping jobs off the catalog's majority](shielded-members.md)
 - [The factory night on separate machines](the-night-on-machines.md)

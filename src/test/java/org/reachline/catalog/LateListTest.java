@@ -65,8 +65,7 @@ class LateListTest {
             String leader = group.leader();
             AtomicBoolean isStoring = new AtomicBoolean();
             disks.hang((_, file) -> {
-                boolean isList = group.folder(leader).equals(file.getParent())
-                        && file.getFileName().toString().contains("members");
+                boolean isList = group.folder(leader).equals(file.getParent());
                 isStoring.compareAndSet(false, isList);
                 return isList;
             });

@@ -1,6 +1,7 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.testing.MemoryNetwork.peer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,6 +72,26 @@ class SlowSyncTest {
         }
     }
 
+    @Test
+    void theMembersChangeThoughEverySyncOutlastsACall(@TempDir Path root) throws Exception {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.start("w");
+            List<String> followers = group.except(group.leader());
+            slowDown(disks, Census.TIMEOUT.plusMillis(200), file -> !file.startsWith(group.folder("w")));
+            try {
+                group.stop(followers.getFirst());
+
+                assertThat(group.admin().replace(followers.getFirst(), peer("w")))
+                        .hasSize(3)
+                        .contains(peer("w"));
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
     /** A vote may be split any number of times, so no count of syncs bounds an election. */
     private static void awaitLeadAmong(TestGroup group, List<String> members) {
         TestGroup.awaitTrue(() ->
@@ -77,9 +99,13 @@ class SlowSyncTest {
     }
 
     private static void slowDown(FaultyDisks disks) {
-        disks.hang((operation, _) -> {
-            if (operation == FaultyDisks.Operation.FORCE) {
-                Uninterruptibles.sleepUninterruptibly(SYNC);
+        slowDown(disks, SYNC, _ -> true);
+    }
+
+    private static void slowDown(FaultyDisks disks, Duration sync, Predicate<Path> files) {
+        disks.hang((operation, file) -> {
+            if (operation == FaultyDisks.Operation.FORCE && files.test(file)) {
+                Uninterruptibles.sleepUninterruptibly(sync);
             }
             return false;
         });

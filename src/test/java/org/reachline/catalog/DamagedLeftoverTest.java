@@ -130,7 +130,8 @@ class DamagedLeftoverTest {
                 TestGroup.flipByte(file, at);
             }
         }
-        assertThat(leftovers().open(copy).sizes("")).containsOnlyKeys("early", "before", "late", Salvage.INCOMPLETE);
+        assertThat(leftovers().open(copy).sizes(""))
+                .containsOnlyKeys("early", "before", "late", Salvage.INCOMPLETE, Salvage.ACKNOWLEDGED);
         Files.delete(filesOf(copy, Set.of(Part.MARK)).getFirst());
 
         LocalLeftovers leftovers = leftovers();

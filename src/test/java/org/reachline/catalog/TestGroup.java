@@ -209,7 +209,8 @@ final class TestGroup implements AutoCloseable {
         awaitTrue(() -> leads().keySet().stream()
                 .flatMap(name -> standing(name).stream())
                 .anyMatch(leader -> leader.run() != null
-                        && leader.run().invited().names().equals(List.of(expected))
+                        && leader.run().joining() == null
+                        && leader.run().members().names().equals(List.of(expected))
                         && leader.hasStored(leader.run().members())));
     }
 

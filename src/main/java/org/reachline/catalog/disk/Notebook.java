@@ -106,8 +106,8 @@ public final class Notebook {
     /** Voids the tickets by which other members could bear the note out. Its run must be closed, and changes it no more. */
     public synchronized void ruleOutResumption() throws IOException {
         runs++;
-        if (note != null) {
-            store(note.withoutTickets());
+        if (stored != null && !stored.tickets().isEmpty()) {
+            store(stored.withoutTickets());
         }
     }
 

@@ -19,8 +19,8 @@ import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Configuration;
+import org.reachline.model.DeclaredTransition;
 import org.reachline.model.Move;
-import org.reachline.model.Transition;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.UnkeptInstance;
 import org.reachline.model.task.Share;
@@ -174,14 +174,19 @@ final class DecidedWarnings {
 
     /** A transition is warned of only if it rests in all configurations, so one firing settles it. */
     private void doubtTransitions() {
-        Set<List<Object>> fired = new HashSet<>();
-        configurations().forEach(index -> board.fired(index).stream().forEach(one -> fired.add(declared(index, one))));
+        List<List<DeclaredTransition>> declared =
+                nets.stream().map(DeclaredTransition::in).toList();
+        Set<DeclaredTransition> fired = new HashSet<>();
+        configurations()
+                .forEach(index -> board.fired(index).stream()
+                        .forEach(one -> fired.add(declared.get(index).get(one))));
         boolean anyOpen = configurations()
                 .filter(index -> !board.isNeverEntered(index))
                 .anyMatch(index -> {
                     BitSet never = board.neverFiring(index);
                     return IntStream.range(0, nets.get(index).transitions().size())
-                            .anyMatch(one -> !never.get(one) && !fired.contains(declared(index, one)));
+                            .anyMatch(one -> !never.get(one)
+                                    && !fired.contains(declared.get(index).get(one)));
                 });
         if (anyOpen || !board.trustsDeciders()) {
             doubtEverywhere(Allowance.NEVER_FIRES);
@@ -190,11 +195,6 @@ final class DecidedWarnings {
 
     private void doubtEverywhere(Allowance kind) {
         configurations().forEach(index -> doubt(kind, index));
-    }
-
-    private List<Object> declared(int configuration, int index) {
-        Transition transition = nets.get(configuration).transitions().get(index);
-        return List.of(transition.name(), transition.location());
     }
 
     private void doubt(Allowance kind, int configuration) {

@@ -1,13 +1,13 @@
 package org.reachline.semantics.warning;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,11 +17,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
+import org.reachline.model.DeclaredTransition;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.ReactionNames;
-import org.reachline.model.Transition;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.FindingRules;
@@ -182,29 +182,28 @@ public final class Warnings {
 
     /** It is normal for a transition to rest in some configurations, so only one that rests in all is reported. */
     private List<Warning> neverFired() {
-        Set<Declared> idle = new LinkedHashSet<>();
-        Set<Declared> fired = new HashSet<>();
+        Map<DeclaredTransition, Location> idle = new LinkedHashMap<>();
+        Set<DeclaredTransition> fired = new HashSet<>();
         for (int index : entered) {
-            List<Transition> transitions = configuration(index).transitions();
+            List<DeclaredTransition> transitions = DeclaredTransition.in(configuration(index));
             boolean judged = judges(Kind.NEVER_FIRES, index);
             Set<Integer> neverFired = Set.copyOf(shares.get(index).neverFired());
             for (int transition = 0; transition < transitions.size(); transition++) {
-                Transition declared = transitions.get(transition);
+                DeclaredTransition declared = transitions.get(transition);
                 if (!neverFired.contains(transition)) {
-                    fired.add(new Declared(declared.name(), declared.location()));
+                    fired.add(declared);
                 } else if (judged && !rules.allowsNeverFiring(declared)) {
-                    idle.add(new Declared(declared.name(), declared.location()));
+                    idle.putIfAbsent(
+                            declared,
+                            configuration(index).transitions().get(transition).location());
                 }
             }
         }
-        idle.removeAll(fired);
-        Map<Location, List<String>> byLocation = idle.stream()
-                .collect(Collectors.groupingBy(
-                        Declared::location,
-                        LinkedHashMap::new,
-                        Collectors.mapping(Declared::path, Collectors.toList())));
-        return byLocation.entrySet().stream()
-                .map(entry -> neverFiredWarning(entry.getKey(), entry.getValue()))
+        idle.keySet().removeAll(fired);
+        SetMultimap<Location, String> byLocation = LinkedHashMultimap.create();
+        idle.forEach((declared, location) -> byLocation.put(location, declared.path()));
+        return byLocation.asMap().entrySet().stream()
+                .map(entry -> neverFiredWarning(entry.getKey(), List.copyOf(entry.getValue())))
                 .toList();
     }
 

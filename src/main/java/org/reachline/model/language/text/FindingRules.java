@@ -10,9 +10,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.DeclaredTransition;
 import org.reachline.model.LeftOut;
-import org.reachline.model.Location;
-import org.reachline.model.Transition;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Name;
@@ -38,9 +37,6 @@ public record FindingRules(
             Set<DeclaredTransition> mayNeverFire) {
         this(waived, waivedIn, denied, mayNeverFire, null);
     }
-
-    /** One instance's copy of a transition. The location tells it from that of another module under the same path. */
-    public record DeclaredTransition(String path, Location location) {}
 
     public static final FindingRules DEFAULT =
             new FindingRules(Set.of(), ImmutableSetMultimap.of(), Set.of(), Set.of());
@@ -132,8 +128,8 @@ public record FindingRules(
         return leftOut == null || !leftOut.requirements().contains(triggerOf(property));
     }
 
-    public boolean allowsNeverFiring(Transition transition) {
-        return mayNeverFire.contains(new DeclaredTransition(transition.name(), transition.location()));
+    public boolean allowsNeverFiring(DeclaredTransition transition) {
+        return mayNeverFire.contains(transition);
     }
 
     /** Returns the same rules with a kind of warning denied, and allowed nowhere. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.ClockUnit;
 import org.reachline.model.Configuration;
+import org.reachline.model.DeclaredTransition;
 import org.reachline.model.Diagram;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
@@ -57,7 +58,7 @@ public final class ModelBuilder {
     private final List<RequiredEvent> requiredEvents = new ArrayList<>();
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
     private final EventReceivers receivers = new EventReceivers(budget);
-    private final Set<FindingRules.DeclaredTransition> mayNeverFire = new HashSet<>();
+    private final Set<DeclaredTransition> mayNeverFire = new HashSet<>();
     private Namespace<MemberBlock> resolvedConfigurations = new Namespace<>("configuration");
     private @Nullable ClockUnit unit;
 
@@ -134,9 +135,7 @@ public final class ModelBuilder {
 
     private void noteIdleTransitions(InstanceScope scope) {
         for (Name name : scope.block.mayNeverFire) {
-            mayNeverFire.add(new FindingRules.DeclaredTransition(
-                    scope.prefix + name.text(),
-                    scope.block.transitions.get(name).name().location()));
+            mayNeverFire.add(new DeclaredTransition(scope.prefix + name.text(), scope.block.name.text()));
         }
     }
 

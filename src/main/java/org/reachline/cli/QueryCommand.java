@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -80,14 +81,14 @@ final class QueryCommand implements Callable<Integer> {
         checkArgument(arguments.size() == (job == null ? 2 : 1), "give either a MODEL or --job ID, and then a FORMULA");
         Sources model = job == null ? blocks.collect(Path.of(arguments.getFirst())) : sourcesOf(job);
         Sources sources = constants.addTo(toolData.addTo(model)).withQuery(arguments.getLast());
-        model.asked()
-                .constants()
+        Map<String, Integer> values = ModelReader.setConstants(sources);
+        ParsedModel parsed = ModelReader.parse(sources);
+        ModelReader.setConstants(model)
                 .forEach((name, value) -> checkArgument(
-                        value.equals(sources.asked().constants().get(name)),
+                        value.equals(values.get(name)),
                         "the job keeps its own --set %s=%s; for another value, ask about the MODEL",
                         name,
-                        value));
-        ParsedModel parsed = ModelReader.parse(sources);
+                        model.asked().settings().get(name)));
         try (Checks checks = venue.open(options)) {
             Ticket ticket = checks.start(job == null ? arguments.getFirst() : sources.main(), () -> sources);
             return report(ProgressLine.await(spec.commandLine().getErr(), ticket), parsed);

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Result;
+import org.reachline.check.Status;
 import org.reachline.testing.ReservedPorts;
 
 @Timeout(600)
@@ -126,6 +127,32 @@ class SweepTest {
     void aWrongRangeChecksNothing(String values, String cause) {
         CommandRun run = check("--set", "STROKE=" + values).expect(2);
         assertThat(run.out() + run.err()).contains(cause).doesNotContain("never_down");
+    }
+
+    @Test
+    void aFaultyModelGetsItsJobAlsoIfATimeIsSet() throws Exception {
+        CommandRun.clusterUp(folder, 1, ReservedPorts.take(4)).expect(0);
+        try {
+            Path cluster = folder.resolve("cluster/cluster.json");
+            Path typo = Files.writeString(folder.resolve("typo.tnces"), "unit 10ms  constant STROKE = 1s  modul M");
+            Map<String, Path> modelByValue =
+                    Map.of("3s", typo, "2s..3s:1s", typo, "1005ms", model, "1s..1005ms", model);
+            modelByValue.forEach((value, file) -> {
+                String job = CommandRun.of("submit", file, "--json", "--cluster", cluster, "--set", "STROKE=" + value)
+                        .expect(2)
+                        .results()
+                        .getFirst()
+                        .job();
+                assertThat(CommandRun.of("result", "--wait", "--json", "--cluster", cluster, job)
+                                .expect(2)
+                                .results())
+                        .as(value)
+                        .extracting(Result::status)
+                        .containsExactly(Status.INVALID);
+            });
+        } finally {
+            CommandRun.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
+        }
     }
 
     @Test

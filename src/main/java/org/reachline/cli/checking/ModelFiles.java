@@ -185,7 +185,7 @@ public final class ModelFiles {
                 || (!constants.values().isEmpty()
                         && isValid(() -> {
                             Sources model = Sources.collect(file, libraries);
-                            return OldModel.withKnownConstants(model, constants.valuesFor(model));
+                            return OldModel.withKnownConstants(model, constants.values());
                         }));
     }
 

@@ -80,9 +80,8 @@ public final class Revisions {
         Sources asked = accepted.isEmpty() && only.isEmpty()
                 ? model
                 : model.asking(model.asked().accepting(accepted).confinedTo(only));
-        return ignoredTools.addTo(knownByName
-                .addTo(formulas.addTo(blocks.addTo(asked)))
-                .withConstants(ConstantValues.inUnitsOf(model, values)));
+        return ignoredTools.addTo(
+                knownByName.addTo(formulas.addTo(blocks.addTo(asked))).setting(values));
     }
 
     /** Whether each model is checked under several values of its constants. */
@@ -109,19 +108,13 @@ public final class Revisions {
                         .toList();
     }
 
-    /** The model is read once, so that all values meet the same text. If a range cannot be read in its unit, it gets one result that says so. */
+    /** The model is read once, so that all values meet the same text. */
     private List<Variant> sweep(Path file, Supplier<Sources> model) {
         Set<String> varied = Set.copyOf(constants.varied());
-        try {
-            return constants.combinations(model).stream()
-                    .map(values -> new Variant(
-                            file, Maps.filterKeys(values, varied::contains), () -> complete(model.get(), values)))
-                    .toList();
-        } catch (ModelException mistake) {
-            return List.of(new Variant(file, Map.of(), () -> {
-                throw mistake;
-            }));
-        }
+        return constants.combinations(model).stream()
+                .map(values -> new Variant(
+                        file, Maps.filterKeys(values, varied::contains), () -> complete(model.get(), values)))
+                .toList();
     }
 
     public InputFiles inputs() {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.check.report.Wording;
+import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 
 /** A model under one combination of the values of {@code --set}. Thread-safe. */
@@ -34,7 +35,7 @@ public final class Variant {
     /** Reads the model, with all that is asked of it. */
     public Sources read() {
         Sources sources = files.get();
-        constants = sources.asked().constants();
+        constants = ModelReader.setConstants(sources);
         return sources;
     }
 

@@ -12,10 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.reachline.check.report.Wording;
-import org.reachline.model.ClockUnit;
-import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
-import org.reachline.model.language.diagnostic.ModelException;
 import picocli.CommandLine.Option;
 
 /** The option that overrides a model's constants. Each method throws {@link IllegalArgumentException} if it is malformed. */
@@ -49,7 +46,7 @@ public final class ConstantValues {
         return Maps.filterValues(lists(), list -> !list.isOneValue()).keySet();
     }
 
-    /** Returns each combination of the values, with the last constant changing fastest. Throws {@link ModelException} if a range is of times that the model cannot hold. */
+    /** Returns each combination of the values, with the last constant changing fastest. */
     public List<Map<String, String>> combinations(Supplier<Sources> model) {
         List<List<Map.Entry<String, String>>> choices = new ArrayList<>();
         long count = 1;
@@ -67,30 +64,10 @@ public final class ConstantValues {
                 .toList();
     }
 
-    /** Returns the first values in a model's unit. Throws {@link ModelException} if that cannot hold one of them. */
-    public Map<String, Integer> valuesFor(Sources model) {
-        return inUnitsOf(model, values());
-    }
-
-    public static Map<String, Integer> inUnitsOf(Sources model, Map<String, String> values) {
-        ClockUnit unit = values.values().stream().anyMatch(ClockUnit::isTime) ? ModelReader.unit(model) : null;
-        if (unit != null) {
-            for (String name : ModelReader.bareNumbers(model)) {
-                String value = values.get(name);
-                if (value != null && ClockUnit.isTime(value)) {
-                    throw new ModelException(
-                            model.main(),
-                            "--set gives %s the time %s, but that constant is a number".formatted(name, value));
-                }
-            }
-        }
-        return Map.copyOf(Maps.transformValues(values, value -> ValueList.units(value, unit, () -> model)));
-    }
-
     /** For a command that takes one value for each constant. */
     public Sources addTo(Sources model) {
         checkArgument(
                 varied().isEmpty(), "only check and submit take several values for a constant; give --set one value");
-        return model.withConstants(valuesFor(model));
+        return model.setting(values());
     }
 }

@@ -4,10 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +20,7 @@ import org.reachline.model.ClockUnit;
 import org.reachline.model.Location;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Numeral;
 
 /** The right side of a {@code --set}: values and ranges between commas. A range is {@code FROM..TO} or {@code FROM..TO:STEP}. */
@@ -102,20 +105,35 @@ record ValueList(String setting, List<Range> ranges) {
         if (range.to() == null) {
             return Stream.of(range.from());
         }
-        ClockUnit unit = range.hasTimes() ? ModelReader.unit(model.get()) : null;
-        long from = units(range.from(), unit, model);
-        long to = units(range.to(), unit, model);
-        long step = range.step() == null ? 1 : units(range.step(), unit, model);
+        Supplier<@Nullable ClockUnit> modelUnit =
+                Suppliers.memoize(() -> range.hasTimes() ? ModelReader.unit(model.get()) : null);
+        // The model then gets one check, which names the mistake.
+        Optional<String> unfit =
+                range.values().filter(value -> !fits(value, modelUnit)).findFirst();
+        if (unfit.isPresent()) {
+            return unfit.stream();
+        }
+        ClockUnit unit = modelUnit.get();
+        long from = units(range.from(), unit);
+        long to = units(range.to(), unit);
+        long step = range.step() == null ? 1 : units(range.step(), unit);
         checkArgument(from <= to && step > 0, "a range must rise, by a step above 0, but --set got '%s'", setting);
         return LongStream.iterate(from, value -> value <= to, value -> value + step)
                 .mapToObj(value -> ClockUnit.format(value, unit));
     }
 
-    /** Throws {@link ModelException} if the value is a time that the model's unit cannot hold. */
-    static int units(String value, @Nullable ClockUnit unit, Supplier<Sources> model) {
+    private static boolean fits(String value, Supplier<@Nullable ClockUnit> unit) {
+        try {
+            var _ = units(value, unit.get());
+            return true;
+        } catch (ModelException _) {
+            return false;
+        }
+    }
+
+    private static int units(String value, @Nullable ClockUnit unit) {
         return ClockUnit.isTime(value)
-                ? Numeral.ofTime(value, unit, new Location(model.get().main(), 0, 0))
-                        .value()
+                ? Numeral.ofTime(value, unit, Location.NONE).value()
                 : Integer.parseInt(value);
     }
 }

@@ -195,7 +195,7 @@ public final class StatusReport {
     private static String settings(JobSummary job) {
         Questions asked = asked(job);
         return Stream.concat(
-                        asked.constants().entrySet().stream()
+                        asked.settings().entrySet().stream()
                                 .map(constant -> " --set " + constant.getKey() + "=" + constant.getValue()),
                         asked.only().stream().map(name -> " --only " + name))
                 .collect(Collectors.joining());

@@ -60,7 +60,7 @@ final class ClusterJob {
                 runner.metering(whenOverdue.apply(ending::completeExceptionally)));
         sources = Suppliers.memoize(() -> {
             Sources unpacked = spec.unpack().sources();
-            constants = unpacked.asked().constants();
+            constants = ModelReader.setConstants(unpacked);
             return unpacked;
         });
     }

@@ -53,7 +53,7 @@ record JobRequest(
                 questions.ignoreToolData().stream(),
                 questions.only().stream(),
                 questions.blockOptions().stream(),
-                questions.constants().keySet().stream(),
+                questions.settings().keySet().stream(),
                 sources.against() == null ? Stream.empty() : texts(sources.against()));
     }
 }

@@ -83,7 +83,7 @@ public final class ModelReader {
             }
             return readText(files, main, questions, UnaryOperator.identity());
         }
-        if (!questions.constants().isEmpty()) {
+        if (!questions.settings().isEmpty()) {
             throw new ModelException(main.name(), "a PNML net has no constants that could be set");
         }
         PnmlReader.ReadNet net = readPnml(main, questions);
@@ -160,8 +160,7 @@ public final class ModelReader {
         return main.isNet()
                 ? Definitions.ofNet(
                         readPnml(main, sources.asked()).model().configurations().getFirst())
-                : Definitions.of(
-                        expansion(files, main, sources.asked().constants()).declarations());
+                : Definitions.of(expansion(files, main, sources.asked()).declarations());
     }
 
     /** Draws a module or a configuration, or else the initial one. A PNML net is drawn whole. */
@@ -175,7 +174,7 @@ public final class ModelReader {
             return Diagram.ofPlainNet(read(sources).configurations().getFirst());
         }
         ModelBuilder builder = new ModelBuilder();
-        expansion(files, main, sources.asked().constants()).declarations().forEach(builder::add);
+        expansion(files, main, sources.asked()).declarations().forEach(builder::add);
         Model model = builder.build(main.name());
         String name = module != null
                 ? module
@@ -188,18 +187,26 @@ public final class ModelReader {
     /** Returns the names of the constants that a model's files declare. */
     public static Set<String> constantNames(Sources sources) {
         FileIndex files = new FileIndex(sources);
-        return files.main().isNet()
-                ? Set.of()
-                : new ExpandedText(
-                                statements(files, files.main()), sources.asked().constants())
-                        .constantNames();
+        if (files.main().isNet()) {
+            return Set.of();
+        }
+        List<Statement> statements = statements(files, files.main());
+        return new ExpandedText(statements, SetConstants.inUnits(sources.asked(), statements, sources.main()))
+                .constantNames();
     }
 
-    /** Returns the names of the constants that a model in the language defines as numbers, and not as times. */
-    public static Set<String> bareNumbers(Sources sources) {
-        FileIndex files = new FileIndex(sources);
-        return ModelBuilder.bareNumbersAmong(
-                new ExpandedText(statements(files, files.main()), Map.of()).constantDeclarations());
+    /** Returns the values that are set for a model's constants, in its unit. Those that are times are left out if the model is invalid. */
+    public static Map<String, Integer> setConstants(Sources sources) {
+        Questions asked = sources.asked();
+        try {
+            if (asked.times().isEmpty() || isNet(sources)) {
+                return asked.constants();
+            }
+            FileIndex files = new FileIndex(sources);
+            return SetConstants.inUnits(asked, statements(files, files.main()), sources.main());
+        } catch (ModelException toldByItsCheck) {
+            return asked.constants();
+        }
     }
 
     /** Returns the unit that a model's files declare, if any. */
@@ -222,8 +229,10 @@ public final class ModelReader {
     }
 
     /** Reads all files, with other values for some constants than their text gives. */
-    private static ExpandedText expansion(FileIndex files, SourceFile main, Map<String, Integer> values) {
-        ExpandedText expansion = new ExpandedText(statements(files, main), values);
+    private static ExpandedText expansion(FileIndex files, SourceFile main, Questions asked) {
+        List<Statement> statements = statements(files, main);
+        Map<String, Integer> values = SetConstants.inUnits(asked, statements, main.name());
+        ExpandedText expansion = new ExpandedText(statements, values);
         Set<String> constants = expansion.constantNames();
         for (String name : values.keySet()) {
             if (!constants.contains(name)) {
@@ -267,7 +276,7 @@ public final class ModelReader {
     private static ParsedModel readText(
             FileIndex files, SourceFile main, Questions questions, UnaryOperator<Declaration> form) {
         ModelBuilder builder = new ModelBuilder();
-        ExpandedText expansion = expansion(files, main, questions.constants());
+        ExpandedText expansion = expansion(files, main, questions);
         expansion.declarations().stream().map(form).forEach(builder::add);
         Model model = builder.build(main.name());
         String query = questions.query();

@@ -22,7 +22,7 @@ public final class OldModel {
      * {@link org.reachline.model.language.diagnostic.ModelException} if it is invalid.
      */
     public static Sources askedLike(Sources revision, Sources old) {
-        return withKnownConstants(withFormulas(revision, old), revision.asked().constants())
+        return withKnownConstants(withFormulas(revision, old), revision.asked().settings())
                 .withBlockOptions(
                         old.asked().blockOptions().isEmpty() ? revision.asked().blockOptions() : List.of())
                 .ignoringToolData(Stream.of(old, revision)
@@ -44,10 +44,10 @@ public final class OldModel {
     }
 
     /** Sets only the constants that a model has, and that are not set yet. */
-    public static Sources withKnownConstants(Sources old, Map<String, Integer> values) {
-        Map<String, Integer> unset =
-                Maps.difference(values, old.asked().constants()).entriesOnlyOnLeft();
+    public static Sources withKnownConstants(Sources old, Map<String, String> values) {
+        Map<String, String> unset =
+                Maps.difference(values, old.asked().settings()).entriesOnlyOnLeft();
         Set<String> declared = unset.isEmpty() ? Set.of() : ModelReader.constantNames(old);
-        return old.withConstants(Maps.filterKeys(unset, name -> declared.contains(Questions.normalized(name))));
+        return old.setting(Maps.filterKeys(unset, name -> declared.contains(Questions.normalized(name))));
     }
 }

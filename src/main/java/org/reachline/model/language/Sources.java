@@ -87,12 +87,18 @@ public record Sources(
                         asked().constants(),
                         asked().ignoreToolData(),
                         List.of(),
-                        asked().blockOptions()));
+                        asked().blockOptions(),
+                        asked().times()));
     }
 
     /** Returns the same model with other values for some constants. */
     public Sources withConstants(Map<String, Integer> values) {
-        return values.isEmpty() ? this : asking(asked().withConstants(values));
+        return setting(Maps.transformValues(values, String::valueOf));
+    }
+
+    /** Does the same with whole numbers and times as a user writes them. */
+    public Sources setting(Map<String, String> values) {
+        return values.isEmpty() ? this : asking(asked().setting(values));
     }
 
     /** Returns the same net, with the unknown data of some tools taken for layout. */

@@ -5,6 +5,7 @@ import { element } from "./dom.js";
 export function givenOptions(job) {
   const {
     constants = {},
+    times = {},
     formulas,
     known_by_name,
     ignore_tool_data = [],
@@ -12,7 +13,7 @@ export function givenOptions(job) {
     block_options = [],
   } = job?.questions ?? {};
   return [
-    ...Object.entries(constants).map(([name, value]) => `--set ${name}=${value}`),
+    ...Object.entries({ ...constants, ...times }).map(([name, value]) => `--set ${name}=${value}`),
     ...only.map((name) => `--only ${name}`),
     ...(formulas ? [`--formulas ${formulas}`] : []),
     ...ignore_tool_data.map((tool) => `--ignore-tool-data ${tool}`),

@@ -79,6 +79,21 @@ class BlockValuesTest {
                 .contains("a branch depends on a number that is out of range for INT_TO_SINT");
     }
 
+    @Test
+    void theLimitBlockGivesItsLeastValueIfThatIsAboveTheGreatest() throws IOException {
+        write(new BlockXml("F_LIMIT")
+                .in("REQ MN IN MX")
+                .out("CNF OUT")
+                .vars("Input", "MN INT", "IN INT", "MX INT")
+                .vars("Output", "OUT INT"));
+        BlockXml top = new BlockXml("Top")
+                .in("GO")
+                .block("clamp", "F_LIMIT", "MN=9", "IN=1", "MX=4")
+                .wire("Event", "GO clamp.REQ");
+
+        assertThat(commands.holds("EF Top.clamp.OUT == 9", write(top))).isTrue();
+    }
+
     private Path pair(String output, String giving, String input, String taking) throws IOException {
         write(new BlockXml("Giver")
                 .in("GO")

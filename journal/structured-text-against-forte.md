@@ -20,7 +20,7 @@ FORTE's own static assertions check the types of arithmetic in the port's output
 
 23,600 seeded random algorithms had all integer and bit types, BOOL, TIME, literals with and without types, conversions, operators, standard functions, arrays, `CASE` and the three loops.
 
-| | 0.7.0 | Now |
+| | 0.7.0 | First fix |
 |---|---|---|
 | Same values, or refused by both | 18,017 | 20,888 |
 | Some value not tracked, and no other differs | 900 | 2,578 |
@@ -28,7 +28,8 @@ FORTE's own static assertions check the types of arithmetic in the port's output
 | Other values, an invented fault, or a missed crash | 3,851 | 0 |
 | Accepted, though the port refuses | 689 | 2 |
 
-The two are `TO_USINT(NOT 1)` and a comparison of a rotated bare number. 449 algorithms are in `forte-values.csv`, for `ForteValuesTest`.
+Another 20,000, with fresh seeds, found one more wrong value: a rotated bare number inside `MAX` got too narrow a type. With that mended, all 43,600 give 38,563 the same, 4,790 not tracked, 242 with `MOD 0`, and none with other values.
+Five are accepted though the port refuses them, of the forms `TO_BYTE(NOT 1)` and `TO_UDINT(time)`. 450 algorithms are in `forte-values.csv`, for `ForteValuesTest`.
 
 1,500 single standard blocks with random typed parameters ran on FORTE from boot files. 1,464 gave the same value, 23 are not tracked, 6 divide by zero, and 7 are refused for types that FORTE logs an error for.
 The 331 types with Structured Text that could be tried from the IDE's library and tests, and the public files, give the same outcomes as with 0.7.0.

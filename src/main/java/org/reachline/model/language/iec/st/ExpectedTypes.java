@@ -4,6 +4,7 @@ import static org.reachline.model.language.iec.st.DataType.ANY;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The rules by which 4diac finds the type that an operator or a function expects of an operand. ANY stands for none. */
 final class ExpectedTypes {
@@ -36,7 +37,7 @@ final class ExpectedTypes {
         if (one.equals(ANY) || other.equals(ANY)) {
             return one.equals(ANY) ? other : one;
         }
-        return one.commonWith(other).orElseGet(() -> DataType.unsigned(Math.max(one.bits(), other.bits())));
+        return holding(one, other).orElseGet(() -> DataType.unsigned(Math.max(one.bits(), other.bits())));
     }
 
     /** Returns the type that is expected of those arguments of a function that share a type within some family. */
@@ -47,8 +48,17 @@ final class ExpectedTypes {
         Optional<DataType> common = Optional.empty();
         for (StOperand argument : arguments) {
             DataType type = argument.declared();
-            common = common.isEmpty() ? Optional.of(type) : common.get().commonWith(type);
+            common = common.isEmpty() ? Optional.of(type) : holding(common.get(), type);
         }
         return common.filter(type -> !type.isTracked() || family.accepts(type)).orElse(family);
+    }
+
+    /** Here a generic type stands for its family, and not for a pin that may take any type. */
+    private static Optional<DataType> holding(DataType one, DataType other) {
+        return one.isTracked() && other.isTracked()
+                ? Stream.of(one, other)
+                        .filter(type -> type.accepts(one) && type.accepts(other))
+                        .findFirst()
+                : one.commonWith(other);
     }
 }

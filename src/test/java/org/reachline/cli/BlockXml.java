@@ -18,6 +18,15 @@ final class BlockXml {
         this.name = name;
     }
 
+    /** Returns the type of a standard function of two numbers. */
+    static BlockXml function(String name, String result) {
+        return new BlockXml(name)
+                .in("REQ IN1 IN2")
+                .out("CNF OUT")
+                .vars("Input", "IN1 ANY_NUM", "IN2 ANY_NUM")
+                .vars("Output", "OUT " + result);
+    }
+
     /** The imports are written as 4diac does, such as {@code drives::*}. */
     BlockXml inPackage(String own, String... imports) {
         add("Header", "<CompilerInfo packageName='%s'>", own);

@@ -10,16 +10,12 @@ import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.google.common.math.Quantiles;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,10 +30,6 @@ import org.reachline.model.Place;
 import org.reachline.model.State;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
-import org.reachline.model.language.iec.files.BlockOptions;
-import org.reachline.model.language.iec.files.NameScope;
-import org.reachline.model.language.iec.files.TypeFiles;
-import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.network.Block;
 import org.reachline.model.language.iec.network.Controller;
 import org.reachline.model.language.iec.network.Event;
@@ -49,7 +41,7 @@ import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
 
 /** Holds the net, with its cases, dropped variables and forced transitions, to a plain run of the blocks on whole states. */
-class RandomControllersTest implements TypeFiles {
+class RandomControllersTest {
     private static final List<String> VARIABLES = List.of("IN", "OUT", "V");
     private static final int BLOCKS = 2;
 
@@ -65,7 +57,7 @@ class RandomControllersTest implements TypeFiles {
             Path top = (timed ? withTimers(blocks(random), random) : withoutTimers(blocks(random), random))
                     .write(folder, "fbt");
             List<String> options = timed ? List.of() : List.of("range X=0..1");
-            Controller controller = Controller.of(read(top), this, new BlockOptions(options));
+            Controller controller = new BlockFolder(folder).controller(top, options);
             List<Cell> watched = controller.blocks().stream()
                     .filter(block -> block.ecc != null)
                     .flatMap(block -> block.variables.values().stream())
@@ -230,30 +222,5 @@ class RandomControllersTest implements TypeFiles {
                         .mapToObj(place -> (long) state.marking()[place])
                         .toList())
                 .collect(Collectors.toSet());
-    }
-
-    private static XmlNode read(Path file) {
-        try (InputStream content = Files.newInputStream(file)) {
-            return XmlNode.read(file.toString(), content);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    @Override
-    public Optional<XmlNode> typeOf(XmlNode user) {
-        return Optional.of(folder.resolve(user.get("Type") + ".fbt"))
-                .filter(Files::exists)
-                .map(RandomControllersTest::read);
-    }
-
-    @Override
-    public NameScope scopeOf(XmlNode user) {
-        return new NameScope("", List.of());
-    }
-
-    @Override
-    public List<XmlNode> constantsFor(XmlNode user) {
-        return List.of();
     }
 }

@@ -1,7 +1,5 @@
 package org.reachline.model.language;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.nio.charset.StandardCharsets;
@@ -134,7 +132,9 @@ final class BlockFiles implements TypeFiles {
 
     @Override
     public NameScope scopeOf(XmlNode user) {
-        return scopes.computeIfAbsent(user.location().file(), name -> NameScope.of(requireNonNull(roots.get(name))));
+        return scopes.computeIfAbsent(
+                user.location().file(),
+                name -> NameScope.of(rootOf(files.find(name).orElseThrow())));
     }
 
     private List<XmlNode> rootsOf(Stream<String> names) {

@@ -25,6 +25,9 @@ final class GenericTypes {
     /** Functions that pass on one of the inputs after their first, in its own type. */
     private static final Set<String> CHOOSING = Set.of("SEL", "MUX");
 
+    /** Functions that pass on the input that wins, in its own type. */
+    private static final Set<String> COMPETING = Set.of("MIN", "MAX", "LIMIT");
+
     private final List<Block> blocks;
 
     /** The source of each connection between blocks, by its destination. */
@@ -110,7 +113,7 @@ final class GenericTypes {
     }
 
     /** Returns the inputs that decide the type of a block's result. */
-    private static List<Variable> operands(Block block) {
+    static List<Variable> operands(Block block) {
         String function = block.function().orElse("");
         List<Variable> inputs = List.copyOf(block.inputs.values());
         if (inputs.isEmpty() || function.equals("TRUNC")) {
@@ -151,7 +154,9 @@ final class GenericTypes {
             boolean scalesTime = DataType.TIME.equals(common) && (function.equals("MUL") || function.equals("DIV"));
             if (!type.isTracked() || type.isGeneric() || scalesTime || type.equals(common)) {
                 continue;
-            } else if (common != null && CHOOSING.contains(function) && feedsGenericInput(block)) {
+            } else if (common != null
+                    && (CHOOSING.contains(function) || COMPETING.contains(function))
+                    && feedsGenericInput(block)) {
                 throw block.instance.unsupported("%s, whose result is now %s and now %s; give its inputs one type"
                         .formatted(block.path, common.name(), type.name()));
             } else if (common == null || type.accepts(common)) {

@@ -13,7 +13,9 @@ final class PinTypes {
         boolean bothTracked = source.type().isTracked() && destination.type().isTracked();
         if (bothTracked && source.bounds().size() != destination.bounds().size()) {
             throw line.error("only one of %s and %s is an array".formatted(source.name(), destination.name()));
-        } else if (bothTracked && !destination.type().accepts(source.type())) {
+        } else if (bothTracked
+                && !source.type().isGeneric()
+                && !destination.type().accepts(source.type())) {
             throw line.error("%s is of type %s, and cannot take the %s of %s; put a conversion between them"
                     .formatted(
                             destination.name(),

@@ -63,6 +63,7 @@ final class Wiring {
                     from.block().kind == Block.Kind.SUBAPPLICATION ? fromOutside : from.block().sent;
             to.block().sources.put(to.key(), carriers.getOrDefault(from.key(), from.variable()));
         });
+        FirstValues.set(wires);
         resolveEvents(order);
         pairAdapters();
         return fromOutside;

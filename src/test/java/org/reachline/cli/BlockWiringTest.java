@@ -1,0 +1,176 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each element, attribute, parameter and connection of a network counts as it does in 4diac and FORTE, or is refused. */
+class BlockWiringTest {
+    @TempDir
+    Path folder;
+
+    private BlockCommands commands;
+
+    @BeforeEach
+    void writeTypes() throws IOException {
+        commands = new BlockCommands(folder);
+        new BlockXml("Link").in("ANSWER").out("ASK").write(folder, "adp");
+        new BlockXml("Part")
+                .in("GO IN")
+                .out("DONE N")
+                .vars("Input", "IN INT 7", "SET INT 7", "SMALL SINT")
+                .vars("Output", "N INT")
+                .adapter("Plugs", "p", "Link")
+                .adapter("Sockets", "s", "Link")
+                .on("GO", "N := IN + SET;", "DONE")
+                .write(folder, "fbt");
+        BlockXml.function("F_ADD", "ANY_NUM").write(folder, "fbt");
+        BlockXml.function("F_GT", "BOOL").write(folder, "fbt");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            Name='IN' Value='1'   | Name='PRESET' Value='1'                         | a has no input PRESET
+            Name='IN' Value='1'   | Name='N' Value='1'                              | a has no input N
+            Name='IN' Value='1'   | Name='IN' Value='1'/><Parameter Name='in' Value='2' | has another value
+            Name='IN' Value='1'   | Name='IN' Valeu='1'                             | the attribute valeu of this Parameter
+            <Parameter            | <Parametre                                      | the element Parametre within FB
+            Var='X'               | Var='OLD'                                       | WITH OLD, which is no variable
+            </FBType>             | <BasicFB/></FBType>                             | only one BasicFB or SimpleFB or FBNetwork
+            </FBType>             | <Attribute Name='eclipse4diac::core::ForteTypeOverride' Value='Other'/></FBType> | deployed as Other
+            Source='a.N'          | Source='a.IN'                                   | A.IN, which does not exist or points the other way
+            Destination='b.IN'    | Destination='b.SMALL'                           | cannot take the INT of a.N
+            Destination='b.GO'    | Destination='b.GO'/><Connection Source='a.DONE' Destination='b.GO' | more than once
+            Destination='b.GO'    | Destination='b.s.ANSWER'                        | past its interface
+            Destination='b.s'     | Destination='b.p'                               | from a plug to a socket
+            Destination='b.s'     | Destination='b.s'/><Connection Source='b.p' Destination='b.s' | the adapter b.s has two connections
+            """)
+    void whatWouldBeDroppedIsRefusedWithItsLine(String sound, String broken, String message) throws IOException {
+        Path top = new BlockXml("Top")
+                .in("INIT X")
+                .vars("Input", "X BOOL")
+                .block("a", "Part", "IN=1", "GONE=")
+                .block("b", "Part")
+                .wire("Event", "INIT a.GO", "a.DONE b.GO")
+                .wire("Data", "a.N b.IN")
+                .wire("Adapter", "a.p b.s")
+                .write(folder, "fbt");
+        assertThat(commands.holds("AX Top.b.N == 15", top)).isTrue();
+
+        Files.writeString(top, Files.readString(top).replace(sound, broken));
+        assertThat(commands.check(2, top)).containsPattern("Top.fbt:\\d+:\\d+: ").containsIgnoringCase(message);
+    }
+
+    @Test
+    void anOptionThatWouldBeDroppedIsRefused() throws IOException {
+        Path top = new BlockXml("Top").in("INIT").block("a", "Part").write(folder, "fbt");
+        Path model = Files.writeString(folder.resolve("m.tnces"), "import \"Top.fbt\" with io \"Prat\"\nconfiguration C { instance plc : Top }");
+
+        assertThat(commands.check(2, top, "--range", "a.N=0..20", "--range", "A.n=0..3")).contains("a.N has two ranges");
+        assertThat(commands.check(2, top, "--io", "Prat")).contains("no block has the type 'Prat'");
+        assertThat(commands.check(2, model)).contains("no block has the type 'Prat'");
+    }
+
+    @Test
+    void theValueOfASubapplicationsPinIsWrittenToTheBlockBehindIt() throws IOException {
+        new BlockXml("Box")
+                .in("GO")
+                .vars("Input", "V INT")
+                .vars("Output", "UNFED INT")
+                .block("a", "Part", "SET=1")
+                .wire("Event", "GO a.GO")
+                .wire("Data", "V a.SET")
+                .write(folder, "sub");
+        Path top = new BlockXml("Top")
+                .in("INIT")
+                .block("box", "Box", "V=200")
+                .block("b", "Part")
+                .wire("Event", "INIT box.GO", "INIT b.GO")
+                .wire("Data", "box.UNFED b.IN")
+                .write(folder, "sub");
+
+        assertThat(commands.holds("AX (Top.box.a.N == 207 and Top.b.N == 14)", top)).isTrue();
+    }
+
+    @Test
+    void anAnyInputHasTheTypeOfItsWireWhateverItsNeighbourOrItsParameter() throws IOException {
+        Path top = new BlockXml("Top")
+                .in("INIT")
+                .block("above", "F_GT", "IN1=USINT#0", "IN2=USINT#100")
+                .block("add", "F_ADD", "IN1=INT#200", "IN2=INT#100")
+                .wire("Event", "INIT add.REQ", "add.CNF above.REQ")
+                .wire("Data", "add.OUT above.IN1")
+                .write(folder, "fbt");
+
+        assertThat(commands.holds("AX (Top.above.IN1 == 300 and Top.above.OUT)", top)).isTrue();
+    }
+
+    @Test
+    void aResultThatIsReadBeforeItExistsIsASintZero() throws IOException {
+        assertThat(commands.holds("AX Top.above.OUT", accumulator("INT"))).isTrue();
+        assertThat(commands.check(2, accumulator("UINT"))).contains("add.OUT before its block has sent it");
+    }
+
+    private Path accumulator(String type) throws IOException {
+        new BlockXml("Gate").in("EI G").vars("Input", "G BOOL").on("EI[G]", "").write(folder, "fbt");
+        return new BlockXml("Top")
+                .in("INIT")
+                .block("add", "F_ADD", "IN2=" + type + "#1")
+                .block("above", "F_GT", "IN2=" + type + "#0")
+                .block("gate", "Gate")
+                .wire("Event", "INIT add.REQ", "add.CNF above.REQ", "above.CNF gate.EI")
+                .wire("Data", "add.OUT add.IN1", "add.OUT above.IN1", "above.OUT gate.G")
+                .write(folder, "fbt");
+    }
+
+    @Test
+    void aSimpleBlockWithoutStatesAnswersWithTheFirstOutputOfTheEventsType() throws IOException {
+        String simple = """
+                <FBType Name='Two'><InterfaceList>
+                <EventInputs><Event Name='A' Type='Event'/><Event Name='B' Type='Event'/></EventInputs>
+                <EventOutputs><Event Name='READY' Type='EInit'/><Event Name='FIRST' Type='Event'/><Event Name='SECOND' Type='Event'/></EventOutputs>
+                </InterfaceList><SimpleFB><Algorithm Name='A'><ST/></Algorithm><Algorithm Name='B'><ST/></Algorithm></SimpleFB></FBType>""";
+        Files.writeString(folder.resolve("Two.fbt"), simple);
+        Path top = new BlockXml("Top").in("INIT").block("two", "Two").block("a", "Part").wire("Event", "INIT two.A", "two.FIRST a.GO").write(folder, "fbt");
+        assertThat(commands.holds("AX Top.a.N == 14", top)).isTrue();
+
+        Files.writeString(folder.resolve("Two.fbt"), simple.replace("<Algorithm Name='B'>", "<Algorithm Name='C'>"));
+        assertThat(commands.check(2, top)).contains("the algorithm B is not declared");
+    }
+
+    @Test
+    void aTimerThatIsStoppedInTheReactionOfItsStartIsNamed() throws IOException {
+        BlockXml top = new BlockXml("Top").in("GO", "HALT").block("wait", "E_DELAY", "DT=T#5ms").wire("Event", "GO wait.START", "HALT wait.STOP");
+        assertThat(commands.check(0, top.write(folder, "fbt"))).doesNotContain("FORTE misses");
+
+        assertThat(commands.check(0, top.wire("Event", "GO wait.STOP").write(folder, "fbt"))).contains("Top.wait may be stopped", "FORTE misses");
+    }
+
+    @Test
+    void pathsThroughSubapplicationsAreNotFollowedOneByOne() throws IOException {
+        new BlockXml("Twice").in("I").out("O").block("a", "Part").wire("Event", "I O", "I O").write(folder, "sub");
+        BlockXml top = new BlockXml("Top").in("GO").block("s0", "Twice").wire("Event", "GO s0.I");
+        for (int number = 1; number < 45; number++) {
+            top.block("s" + number, "Twice").wire("Event", "s%s.O s%s.I".formatted(number - 1, number));
+        }
+
+        assertThat(commands.check(0, top.write(folder, "sub"))).contains("ok");
+    }
+
+    @Test
+    void theAlgorithmsOfAllInstancesCountAgainstTheLimit() throws IOException {
+        new BlockXml("L12").in("GO").vars("Internal", "X BOOL").on("GO", "X := NOT X AND X OR X; ".repeat(4_000)).write(folder, "fbt");
+        for (int level = 0; level < 12; level++) {
+            new BlockXml("L" + level).block("a", "L" + (level + 1)).block("b", "L" + (level + 1)).write(folder, "fbt");
+        }
+
+        assertThat(commands.check(2, folder.resolve("L0.fbt"))).contains("past the limit");
+    }
+}

@@ -11,14 +11,15 @@ record BlockCommands(Path folder) {
         return (run.out() + run.err()).replaceAll("\\s+", " ");
     }
 
-    /** Whether a formula is true in the initial state. */
+    /** Whether a formula is true in the initial state. A query exits 0 either way, and shows the way to the first state with it. */
     boolean holds(String formula, Object... arguments) {
-        CommandRun run = run(
-                "query", Stream.concat(Stream.of(arguments), Stream.of(formula)).toArray());
-        if (run.exitCode() > 1) {
-            throw new AssertionError(run);
-        }
-        return run.exitCode() == 0;
+        return run(
+                        "query",
+                        Stream.concat(Stream.of(arguments), Stream.of(formula, "--json"))
+                                .toArray())
+                .expect(0)
+                .out()
+                .contains("\"trace\":[]");
     }
 
     CommandRun run(String command, Object... arguments) {

@@ -21,9 +21,18 @@ class BlockOutputsTest {
     @BeforeEach
     void writeTypes() throws IOException {
         commands = new BlockCommands(folder);
-        new BlockXml("QX").in("INIT QI", "REQ QI OUT").out("INITO QO", "CNF QO").vars("Input", "QI BOOL", "OUT BOOL").vars("Output", "QO BOOL").write(folder, "fbt");
+        new BlockXml("QX")
+                .in("INIT QI", "REQ QI OUT")
+                .out("INITO QO", "CNF QO")
+                .vars("Input", "QI BOOL", "OUT BOOL")
+                .vars("Output", "QO BOOL")
+                .write(folder, "fbt");
         new BlockXml("IX").in("INIT QI").out("IND").vars("Input", "QI BOOL").write(folder, "fbt");
-        new BlockXml("Note").in("E").vars("Output", "SEEN BOOL").on("E", "SEEN := TRUE;").write(folder, "fbt");
+        new BlockXml("Note")
+                .in("E")
+                .vars("Output", "SEEN BOOL")
+                .on("E", "SEEN := TRUE;")
+                .write(folder, "fbt");
     }
 
     @ParameterizedTest
@@ -36,11 +45,13 @@ class BlockOutputsTest {
         "PUBLISH_1, SD_1, TRUE, true, false, AG not plc.out_SD_1",
         "PUBLISH_1, SD_1, FALSE, true, true, AG not plc.out_SD_1"
     })
-    void anOutputIsWrittenOnlyAfterAnInitAndWithQi(String type, String pin, String qualifier, boolean initialized, boolean requested, String formula)
+    void anOutputIsWrittenOnlyAfterAnInitAndWithQi(
+            String type, String pin, String qualifier, boolean initialized, boolean requested, String formula)
             throws IOException {
         BlockXml top = new BlockXml("Top").in("INIT", "GO").block("out", type, "QI=" + qualifier, pin + "=BOOL#TRUE");
         top.wire("Event", initialized ? new String[] {"INIT out.INIT"} : new String[0]);
-        top.wire("Event", requested ? new String[] {"GO out.REQ"} : new String[0]).write(folder, "sub");
+        top.wire("Event", requested ? new String[] {"GO out.REQ"} : new String[0])
+                .write(folder, "sub");
 
         assertThat(commands.holds(formula, plant("sub", "GO"))).isTrue();
     }
@@ -49,17 +60,23 @@ class BlockOutputsTest {
     void anInitThatIsOnlyAssumedMayOrMayNotHaveWrittenTheOutput() throws IOException {
         new BlockXml("Top").in("GO").block("out", "QX", "QI=TRUE", "OUT=TRUE").write(folder, "sub");
 
-        assertThat(commands.holds("EF plc.out_OUT and EG not plc.out_OUT", plant("sub", "GO"))).isTrue();
+        assertThat(commands.holds("EF plc.out_OUT and EG not plc.out_OUT", plant("sub", "GO")))
+                .isTrue();
     }
 
     @Test
     void anInputIndicatesNothingUnlessItsInitHadQi() throws IOException {
         for (boolean qualifier : new boolean[] {true, false}) {
-            new BlockXml("Top").block("door", "IX", "QI=" + qualifier).block("note", "Note").wire("Event", "door.IND note.E").write(folder, "sub");
+            new BlockXml("Top")
+                    .block("door", "IX", "QI=" + qualifier)
+                    .block("note", "Note")
+                    .wire("Event", "door.IND note.E")
+                    .write(folder, "sub");
             Path model = plant("sub", "door_IND");
 
             assertThat(commands.holds("EF plc.note.SEEN", model)).isEqualTo(qualifier);
-            assertThat(commands.check(0, model).contains("plc.door never serves")).isEqualTo(!qualifier);
+            assertThat(commands.check(qualifier ? 1 : 0, model).contains("plc.door never serves"))
+                    .isEqualTo(!qualifier);
         }
     }
 
@@ -67,7 +84,11 @@ class BlockOutputsTest {
     void anAdaptersDataLeavesOnlyWithItsEvent() throws IOException {
         new BlockXml("Link").out("SET ON").vars("Output", "ON BOOL").write(folder, "adp");
         for (boolean sends : new boolean[] {true, false}) {
-            new BlockXml("Top").in("GO").adapter("Plugs", "p", "Link").on("GO", "p.ON := TRUE;", sends ? "p.SET" : "").write(folder, "fbt");
+            new BlockXml("Top")
+                    .in("GO")
+                    .adapter("Plugs", "p", "Link")
+                    .on("GO", "p.ON := TRUE;", sends ? "p.SET" : "")
+                    .write(folder, "fbt");
 
             assertThat(commands.holds("EF plc.p_ON", plant("fbt", "GO"))).isEqualTo(sends);
         }

@@ -35,28 +35,50 @@ class BlockPackagesTest {
         "Motor, '', DRIVES::*, 2",
         "Motor, simulation, drives::*, 1"
     })
-    void aTypeIsSoughtByItsPackageBeforeItsPlace(String type, String own, String imported, int expected) throws IOException {
+    void aTypeIsSoughtByItsPackageBeforeItsPlace(String type, String own, String imported, int expected)
+            throws IOException {
         setter("Motor", "simulation", "1").write(project, "fbt");
         setter("Motor", "drives", "2").write(project.resolve("drives"), "fbt");
         setter("Motor", "iec61499::events", "3").write(project.resolve("standard"), "fbt");
 
-        assertThat(commands.holds("AX Top.it.N == " + expected, top(type).inPackage(own, imported).write(project, "fbt"))).isTrue();
+        assertThat(commands.holds(
+                        "AX Top.it.N == " + expected,
+                        top(type).inPackage(own, imported).write(project, "fbt")))
+                .isTrue();
     }
 
     @Test
     void twoFilesOfOneFolderMayImportDifferentTypesOfOneName() throws IOException {
         setter("Motor", "a", "1").write(project.resolve("a"), "fbt");
         setter("Motor", "b", "2").write(project.resolve("b"), "fbt");
-        new BlockXml("Inner").inPackage("", "b::Motor").in("INIT").block("it", "Motor").wire("Event", "INIT it.INIT").write(project, "fbt");
-        Path top = top("Motor").inPackage("", "a::Motor").block("inner", "Inner").wire("Event", "INIT inner.INIT").write(project, "fbt");
+        new BlockXml("Inner")
+                .inPackage("", "b::Motor")
+                .in("INIT")
+                .block("it", "Motor")
+                .wire("Event", "INIT it.INIT")
+                .write(project, "fbt");
+        Path top = top("Motor")
+                .inPackage("", "a::Motor")
+                .block("inner", "Inner")
+                .wire("Event", "INIT inner.INIT")
+                .write(project, "fbt");
 
-        assertThat(commands.holds("AX (Top.it.N == 1 and Top.inner.it.N == 2)", top)).isTrue();
-        assertThat(commands.check(2, top("Motor").inPackage("", "a::*", "b::*").write(project, "fbt"))).contains("write its package");
+        assertThat(commands.holds("AX (Top.it.N == 1 and Top.inner.it.N == 2)", top))
+                .isTrue();
+        assertThat(commands.check(2, top("Motor").inPackage("", "a::*", "b::*").write(project, "fbt")))
+                .contains("write its package");
     }
 
     @ParameterizedTest
-    @CsvSource({"Motor, simulation, ''", "drives::Motor, simulation, ''", "drives::Motor, '', ''", "dosing::ADD_2, '', ''", "ADD_2, '', dosing::ADD_2"})
-    void aTypeWhoseLibraryIsForgottenIsNotTakenFromANamesake(String type, String present, String imported) throws IOException {
+    @CsvSource({
+        "Motor, simulation, ''",
+        "drives::Motor, simulation, ''",
+        "drives::Motor, '', ''",
+        "dosing::ADD_2, '', ''",
+        "ADD_2, '', dosing::ADD_2"
+    })
+    void aTypeWhoseLibraryIsForgottenIsNotTakenFromANamesake(String type, String present, String imported)
+            throws IOException {
         setter("Motor", present, "1").write(project, "fbt");
 
         assertThat(commands.check(2, top(type).inPackage("", imported).write(project, "fbt")))
@@ -66,16 +88,20 @@ class BlockPackagesTest {
     @ParameterizedTest
     @ValueSource(strings = {"ADD_2", "dosing::ADD_2", "E_DELAY", "dosing::E_CYCLE", "dosing::E_RESTART", "PUBLISH_1"})
     void aUsersTypeIsReadThoughOneOfItsNameIsBuiltIn(String type) throws IOException {
-        setter(type.replace("dosing::", ""), type.contains("::") ? "dosing" : "", "13").write(project, "fbt");
+        setter(type.replace("dosing::", ""), type.contains("::") ? "dosing" : "", "13")
+                .write(project, "fbt");
 
-        assertThat(commands.holds("AX Top.it.N == 13", top(type).write(project, "fbt"))).isTrue();
+        assertThat(commands.holds("AX Top.it.N == 13", top(type).write(project, "fbt")))
+                .isTrue();
     }
 
     @Test
     void aUsersServiceBlockIsNotTakenForAStandardFunction() throws IOException {
         BlockXml.function("F_ADD", "ANY_NUM").inPackage("dosing").write(project, "fbt");
 
-        assertThat(commands.check(2, new BlockXml("Top").block("it", "dosing::F_ADD").write(project, "fbt"))).contains("the service block F_ADD");
+        assertThat(commands.check(
+                        2, new BlockXml("Top").block("it", "dosing::F_ADD").write(project, "fbt")))
+                .contains("the service block F_ADD");
     }
 
     @ParameterizedTest
@@ -97,14 +123,16 @@ class BlockPackagesTest {
                 .on("INIT", "N := " + name + ";")
                 .write(project, "fbt");
 
-        assertThat(commands.holds("AX (Top.N == %1$s and Top.FIRST == %1$s)".formatted(expected), top)).isTrue();
+        assertThat(commands.holds("AX (Top.N == %1$s and Top.FIRST == %1$s)".formatted(expected), top))
+                .isTrue();
     }
 
     @Test
     void aConstantWhoseLibraryIsForgottenIsNotTakenFromANamesake() throws IOException {
         limits(project, "crane", 5);
 
-        assertThat(commands.check(2, setter("Top", "", "hoist::Limits::MOST").write(project, "fbt"))).contains("HOIST::LIMITS::MOST");
+        assertThat(commands.check(2, setter("Top", "", "hoist::Limits::MOST").write(project, "fbt")))
+                .contains("HOIST::LIMITS::MOST");
     }
 
     @Test
@@ -133,6 +161,10 @@ class BlockPackagesTest {
     }
 
     private static BlockXml setter(String name, String own, String value) {
-        return new BlockXml(name).inPackage(own).in("INIT").vars("Output", "N INT").on("INIT", "N := " + value + ";");
+        return new BlockXml(name)
+                .inPackage(own)
+                .in("INIT")
+                .vars("Output", "N INT")
+                .on("INIT", "N := " + value + ";");
     }
 }

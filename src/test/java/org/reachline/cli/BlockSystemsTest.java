@@ -38,62 +38,91 @@ class BlockSystemsTest {
         Path file = system(step("one"), step("two"), started("A.one.GO").wire("Event", "A.one.DONE B.two.GO"), BOTH);
 
         assertThat(commands.holds("AX Plant.B.two.N == 6", file)).isTrue();
-        assertThat(commands.holds("AX A.one.N == 6", file, "--application", "A")).isTrue();
-        assertThat(commands.check(2, file, "--application", "B")).contains("A.one.DONE to B.two.GO", "check all together");
+        assertThat(commands.holds("AX A.one.N == 6", file, "--application", "A"))
+                .isTrue();
+        assertThat(commands.check(2, file, "--application", "B"))
+                .contains("A.one.DONE to B.two.GO", "check all together");
     }
 
     @Test
     void theResourcesCopyOfABlockMayAddToItButNotLackAnything() throws IOException {
         BlockXml copy = started("A.one.GO").block("A.one", "Step", "IN=3");
-        assertThat(commands.holds("AX Plant.A.one.N == 2", system(step("one"), step("two"), copy, BOTH))).isTrue();
+        assertThat(commands.holds("AX Plant.A.one.N == 2", system(step("one"), step("two"), copy, BOTH)))
+                .isTrue();
 
-        assertThat(commands.check(2, system(new BlockXml("").block("one", "Step", "IN=2"), step("two"), copy, BOTH))).contains("lacks this value of IN");
-        assertThat(commands.check(2, system(step("one").wire("Event", "one.DONE one.INIT"), step("two"), copy, BOTH))).contains("but not the connection");
+        assertThat(commands.check(2, system(new BlockXml("").block("one", "Step", "IN=2"), step("two"), copy, BOTH)))
+                .contains("lacks this value of IN");
+        assertThat(commands.check(2, system(step("one").wire("Event", "one.DONE one.INIT"), step("two"), copy, BOTH)))
+                .contains("but not the connection");
     }
 
     @Test
     void aBlockThatIsNotMappedNeverRunsAndIsNamed() throws IOException {
-        BlockXml first = step("one").block("late", "Step").wire("Event", "one.DONE late.GO").wire("Data", "late.N one.IN");
+        BlockXml first = step("one")
+                .block("late", "Step")
+                .wire("Event", "one.DONE late.GO")
+                .wire("Data", "late.N one.IN");
         Path file = system(first, step("two"), started("A.one.GO"), "<Mapping From='A.one' To='Plc.R'/>");
 
-        assertThat(commands.holds("AX AG (Plant.A.one.N == 6 and Plant.A.late.N == 0 and Plant.B.two.N == 0)", file)).isTrue();
-        assertThat(commands.check(0, file)).contains("A.late never runs, since it is not mapped", "B.two never runs");
+        assertThat(commands.holds("AX AG (Plant.A.one.N == 6 and Plant.A.late.N == 0 and Plant.B.two.N == 0)", file))
+                .isTrue();
+        assertThat(commands.check(1, file)).contains("A.late never runs, since it is not mapped", "B.two never runs");
     }
 
     @Test
     void aMappingThatLeadsNowhereIsRefused() throws IOException {
-        assertThat(commands.check(2, system(step("one"), step("two"), started("A.one.GO"), BOTH.replace("B.two", "B.tow")))).contains("names B.tow");
-        assertThat(commands.check(2, system(step("one"), step("two"), started("A.one.GO"), BOTH.replace("Plc.R", "Plc.S")))).contains("Plc.S, which is no resource");
+        assertThat(commands.check(
+                        2, system(step("one"), step("two"), started("A.one.GO"), BOTH.replace("B.two", "B.tow"))))
+                .contains("names B.tow");
+        assertThat(commands.check(
+                        2, system(step("one"), step("two"), started("A.one.GO"), BOTH.replace("Plc.R", "Plc.S"))))
+                .contains("Plc.S, which is no resource");
     }
 
     @Test
     void anInitThatNothingSendsComesOnlyToAPartThatIsCheckedAlone() throws IOException {
         Path file = system(step("one"), step("two"), started("A.one.INIT"), BOTH);
-        assertThat(commands.holds("AX AG (Plant.A.one.N == 9 and Plant.B.two.N == 0)", file)).isTrue();
-        assertThat(commands.check(0, file)).contains("B.two never gets its INIT");
+        assertThat(commands.holds("AX AG (Plant.A.one.N == 9 and Plant.B.two.N == 0)", file))
+                .isTrue();
+        assertThat(commands.check(1, file)).contains("B.two never gets its INIT");
 
-        assertThat(commands.holds("AX Plant.B.two.N == 9", system(step("one"), step("two"), new BlockXml(""), ""))).isTrue();
-        Path part = new BlockXml("Part").in("INIT").block("one", "Step").block("two", "Step").wire("Event", "INIT one.INIT").write(project, "sub");
-        assertThat(commands.holds("AX AG (Part.one.N == 9 and Part.two.N == 0)", part)).isTrue();
+        assertThat(commands.holds("AX Plant.B.two.N == 9", system(step("one"), step("two"), new BlockXml(""), "")))
+                .isTrue();
+        Path part = new BlockXml("Part")
+                .in("INIT")
+                .block("one", "Step")
+                .block("two", "Step")
+                .wire("Event", "INIT one.INIT")
+                .write(project, "sub");
+        assertThat(commands.holds("AX AG (Part.one.N == 9 and Part.two.N == 0)", part))
+                .isTrue();
     }
 
     @Test
     void aFolderChecksASystemUnlessItsModelsCheckEveryApplication() throws IOException {
-        BlockXml dividing = new BlockXml("").block("start", "E_RESTART").block("two", "Step", "IN=0").wire("Event", "start.COLD two.GO");
+        BlockXml dividing = new BlockXml("")
+                .block("start", "E_RESTART")
+                .block("two", "Step", "IN=0")
+                .wire("Event", "start.COLD two.GO");
         var _ = system(step("one"), dividing, new BlockXml(""), "");
         model("a", "\"Plant.sys\" with application \"A\"", "instance plc : A");
         assertThat(commands.check(1, project)).contains("Plant.sys: ", "no_division_by_zero");
 
         var _ = system(step("one"), step("two"), new BlockXml(""), "");
         model("b", "\"Plant.sys\" with application \"B\"", "instance plc : B");
-        assertThat(commands.check(0, project)).doesNotContain("Plant.sys: ");
+        assertThat(commands.check(1, project)).contains("b.tnces: ").doesNotContain("Plant.sys: ");
     }
 
     @Test
     void aFolderChecksABlockThatIsImportedButHasNoInstance() throws IOException {
+        new BlockXml("Step")
+                .in("GO")
+                .vars("Output", "N INT")
+                .on("GO", "N := 6 / N;")
+                .write(project, "fbt");
         model("a", "\"Step.fbt\"\nmodule Idle { place p = 1 }", "instance idle : Idle");
 
-        assertThat(commands.check(2, project)).contains("a.tnces: ok", "give it a range");
+        assertThat(commands.check(1, project)).contains("a.tnces: ok", "no_division_by_zero");
     }
 
     @Test
@@ -106,7 +135,8 @@ class BlockSystemsTest {
     private void model(String name, String imported, String instance) throws IOException {
         Files.writeString(
                 project.resolve(name + ".tnces"),
-                "import %s\nallow deadlock in C\nallow no_standstill\nconfiguration C { %s }".formatted(imported, instance));
+                "import %s\nallow deadlock in C\nallow no_standstill\nconfiguration C { %s }"
+                        .formatted(imported, instance));
     }
 
     private static BlockXml step(String name) {
@@ -123,6 +153,7 @@ class BlockSystemsTest {
                 <Application Name="A"><SubAppNetwork>%s</SubAppNetwork></Application>
                 <Application Name="B"><SubAppNetwork>%s</SubAppNetwork></Application>
                 <Device Name="Plc"><Resource Name="R" Type="EMB_RES"><FBNetwork>%s</FBNetwork></Resource></Device>
-                %s</System>""".formatted(first.network(), second.network(), resource.network(), mappings));
+                %s</System>""".formatted(
+                        first.network(), second.network(), resource.network(), mappings));
     }
 }

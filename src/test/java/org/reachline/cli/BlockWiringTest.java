@@ -65,15 +65,20 @@ class BlockWiringTest {
         assertThat(commands.holds("AX Top.b.N == 15", top)).isTrue();
 
         Files.writeString(top, Files.readString(top).replace(sound, broken));
-        assertThat(commands.check(2, top)).containsPattern("Top.fbt:\\d+:\\d+: ").containsIgnoringCase(message);
+        assertThat(commands.check(2, top))
+                .containsPattern("Top.fbt:\\d+:\\d+: ")
+                .containsIgnoringCase(message);
     }
 
     @Test
     void anOptionThatWouldBeDroppedIsRefused() throws IOException {
         Path top = new BlockXml("Top").in("INIT").block("a", "Part").write(folder, "fbt");
-        Path model = Files.writeString(folder.resolve("m.tnces"), "import \"Top.fbt\" with io \"Prat\"\nconfiguration C { instance plc : Top }");
+        Path model = Files.writeString(
+                folder.resolve("m.tnces"),
+                "import \"Top.fbt\" with io \"Prat\"\nconfiguration C { instance plc : Top }");
 
-        assertThat(commands.check(2, top, "--range", "a.N=0..20", "--range", "A.n=0..3")).contains("a.N has two ranges");
+        assertThat(commands.check(2, top, "--range", "a.N=0..20", "--range", "A.n=0..3"))
+                .contains("a.N has two ranges");
         assertThat(commands.check(2, top, "--io", "Prat")).contains("no block has the type 'Prat'");
         assertThat(commands.check(2, model)).contains("no block has the type 'Prat'");
     }
@@ -96,7 +101,8 @@ class BlockWiringTest {
                 .wire("Data", "box.UNFED b.IN")
                 .write(folder, "sub");
 
-        assertThat(commands.holds("AX (Top.box.a.N == 207 and Top.b.N == 14)", top)).isTrue();
+        assertThat(commands.holds("AX (Top.box.a.N == 207 and Top.b.N == 14)", top))
+                .isTrue();
     }
 
     @Test
@@ -109,7 +115,8 @@ class BlockWiringTest {
                 .wire("Data", "add.OUT above.IN1")
                 .write(folder, "fbt");
 
-        assertThat(commands.holds("AX (Top.above.IN1 == 300 and Top.above.OUT)", top)).isTrue();
+        assertThat(commands.holds("AX (Top.above.IN1 == 300 and Top.above.OUT)", top))
+                .isTrue();
     }
 
     @Test
@@ -138,7 +145,12 @@ class BlockWiringTest {
                 <EventOutputs><Event Name='READY' Type='EInit'/><Event Name='FIRST' Type='Event'/><Event Name='SECOND' Type='Event'/></EventOutputs>
                 </InterfaceList><SimpleFB><Algorithm Name='A'><ST/></Algorithm><Algorithm Name='B'><ST/></Algorithm></SimpleFB></FBType>""";
         Files.writeString(folder.resolve("Two.fbt"), simple);
-        Path top = new BlockXml("Top").in("INIT").block("two", "Two").block("a", "Part").wire("Event", "INIT two.A", "two.FIRST a.GO").write(folder, "fbt");
+        Path top = new BlockXml("Top")
+                .in("INIT")
+                .block("two", "Two")
+                .block("a", "Part")
+                .wire("Event", "INIT two.A", "two.FIRST a.GO")
+                .write(folder, "fbt");
         assertThat(commands.holds("AX Top.a.N == 14", top)).isTrue();
 
         Files.writeString(folder.resolve("Two.fbt"), simple.replace("<Algorithm Name='B'>", "<Algorithm Name='C'>"));
@@ -147,15 +159,24 @@ class BlockWiringTest {
 
     @Test
     void aTimerThatIsStoppedInTheReactionOfItsStartIsNamed() throws IOException {
-        BlockXml top = new BlockXml("Top").in("GO", "HALT").block("wait", "E_DELAY", "DT=T#5ms").wire("Event", "GO wait.START", "HALT wait.STOP");
+        BlockXml top = new BlockXml("Top")
+                .in("GO", "HALT")
+                .block("wait", "E_DELAY", "DT=T#5ms")
+                .wire("Event", "GO wait.START", "HALT wait.STOP");
         assertThat(commands.check(0, top.write(folder, "fbt"))).doesNotContain("FORTE misses");
 
-        assertThat(commands.check(0, top.wire("Event", "GO wait.STOP").write(folder, "fbt"))).contains("Top.wait may be stopped", "FORTE misses");
+        assertThat(commands.check(0, top.wire("Event", "GO wait.STOP").write(folder, "fbt")))
+                .contains("Top.wait may be stopped", "FORTE misses");
     }
 
     @Test
     void pathsThroughSubapplicationsAreNotFollowedOneByOne() throws IOException {
-        new BlockXml("Twice").in("I").out("O").block("a", "Part").wire("Event", "I O", "I O").write(folder, "sub");
+        new BlockXml("Twice")
+                .in("I")
+                .out("O")
+                .block("a", "Part")
+                .wire("Event", "I O", "I O")
+                .write(folder, "sub");
         BlockXml top = new BlockXml("Top").in("GO").block("s0", "Twice").wire("Event", "GO s0.I");
         for (int number = 1; number < 45; number++) {
             top.block("s" + number, "Twice").wire("Event", "s%s.O s%s.I".formatted(number - 1, number));
@@ -166,9 +187,16 @@ class BlockWiringTest {
 
     @Test
     void theAlgorithmsOfAllInstancesCountAgainstTheLimit() throws IOException {
-        new BlockXml("L12").in("GO").vars("Internal", "X BOOL").on("GO", "X := NOT X AND X OR X; ".repeat(4_000)).write(folder, "fbt");
+        new BlockXml("L12")
+                .in("GO")
+                .vars("Internal", "X BOOL")
+                .on("GO", "X := NOT X AND X OR X; ".repeat(4_000))
+                .write(folder, "fbt");
         for (int level = 0; level < 12; level++) {
-            new BlockXml("L" + level).block("a", "L" + (level + 1)).block("b", "L" + (level + 1)).write(folder, "fbt");
+            new BlockXml("L" + level)
+                    .block("a", "L" + (level + 1))
+                    .block("b", "L" + (level + 1))
+                    .write(folder, "fbt");
         }
 
         assertThat(commands.check(2, folder.resolve("L0.fbt"))).contains("past the limit");

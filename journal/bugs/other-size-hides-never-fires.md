@@ -6,3 +6,4 @@ Found by a tester that is a model.
 - **Cause:** A declaration was told by its path and its place in the text, which all sizes share. The deciders get no places at all.
 - **Fix:** `DeclaredTransition` is the path and the module with its sizes, for the count, the deciders and `allow`.
 - **Test:** `NeverFiresBySizeTest`.
+- **Also:** The oracle had the same mistake, so no comparison found it. It now goes by the manual too.

@@ -30,8 +30,6 @@ class Transition:
     on: list[str] = field(default_factory=list)
     on_all: bool = False
     anytime: bool = False
-    # Where it stands in the text, if the model was read from one.
-    position: int | None = None
 
 
 @dataclass
@@ -68,6 +66,8 @@ class Instance:
 class Block:
     """A module or a configuration. Each module has one parameter, `delay`."""
 
+    # The module with its sizes, if this is one instance's copy of it.
+    written_module: str | None = None
     event_inputs: list[str] = field(default_factory=list)
     required: list[str] = field(default_factory=list)
     condition_inputs: list[str] = field(default_factory=list)

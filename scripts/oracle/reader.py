@@ -88,10 +88,10 @@ class Reader:
         values = dict(zip(parameters, map(outer.value, arguments)))
         conditions = [line for line in body if line[0] == "condition"]
         key = f"{module} {len(self.model.modules)}"
-        self.model.modules[key] = Block()
+        written = element(module, [values[name] for name in self.sizes(module)])
+        self.model.modules[key] = Block(written_module=written)
         self.fill(self.model.modules[key], body, replace(outer, conditions=conditions, parameters=values, variables={}))
-        sizes = [values[name] for name in self.sizes(module)]
-        return Instance(key, 0, element(module, sizes), tuple(map(outer.number, arguments)))
+        return Instance(key, 0, written, tuple(map(outer.number, arguments)))
 
     def sizes(self, module: str) -> list[str]:
         """Returns the parameters that stand in an index, a range or a test of numbers, or are passed to one that does."""

@@ -152,13 +152,13 @@ class Parser:
         return [] if self.peek() in AFTER_ARCS else self.several(lambda: self.repeated(("sum",), self.arc), "+")
 
     def transition(self, anytime: bool) -> tuple:
-        position, name = self.at, self.before(self.declared, ":")
+        name = self.before(self.declared, ":")
         takes, puts, guard = self.before(self.arcs, "->"), self.arcs(), self.after("when", self.formula)
         events, needs_all = [], False
         while self.peek() in (("and", "or") if events else ("on",)):
             needs_all |= self.take() == "and" or self.peek() == "all"
             events.append(self.repeated(("all", "any"), self.name))
-        return "transition", name, takes, puts, guard, events, needs_all, anytime, position
+        return "transition", name, takes, puts, guard, events, needs_all, anytime
 
     def assignment(self) -> tuple:
         return self.before(self.declared, "="), self.number()

@@ -50,11 +50,11 @@ def answering_themselves(graph: Graph) -> Iterator[str]:
                     yield name
 
 
-def declarations(graph: Graph, configuration: str) -> dict[str, tuple[str, int]]:
+def declarations(graph: Graph, configuration: str) -> dict[str, tuple[str, str | int]]:
     """Tells apart the transitions that have one path, but come from different modules."""
     parts = graph.model.walk(graph.nets[configuration].top)
     return {
-        prefix + rule.name: (prefix + rule.name, rule.position or id(rule))
+        prefix + rule.name: (prefix + rule.name, part.written_module or id(part))
         for prefix, part, _ in parts
         for rule in part.transitions
         if rule.name not in part.may_never_fire

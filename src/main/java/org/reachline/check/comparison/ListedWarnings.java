@@ -38,7 +38,7 @@ final class ListedWarnings {
                 .filter(Warning.Subject::isDoubt)
                 .flatMap(one -> Stream.ofNullable(one.configuration()))
                 .forEach(openIn::add);
-        openEverywhere = (result instanceof Result.Decided decided && decided.leavesUnjudged(kind))
+        openEverywhere = judged.leavesUnjudged(kind)
                 || (!denied && isCutShort(judged))
                 || undecided.stream().anyMatch(one -> one.configuration() == null)
                 || subjects.stream().anyMatch(Warning.Subject::standsForMore);

@@ -9,9 +9,7 @@ import java.util.stream.Stream;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.decide.Question;
-import org.reachline.model.Claim;
 import org.reachline.model.Property;
-import org.reachline.model.StateFormula;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.FindingRules;
 import org.reachline.semantics.warning.Warning;
@@ -20,10 +18,7 @@ import org.reachline.semantics.warning.Warning;
 record Vacuity(FurtherChecks further) implements Easing {
     @Override
     public Stream<String> details(Property property, List<Property> counterparts) {
-        boolean hasPremise = property.claim() instanceof Claim.LeadsTo
-                || (property.claim() instanceof Claim.Holds holds
-                        && !holds.premise().equals(StateFormula.truth()));
-        return hasPremise ? Stream.of("") : Stream.empty();
+        return property.claim().canBeVacuous() ? Stream.of("") : Stream.empty();
     }
 
     /** A result warns only of a property that is vacuous wherever it is judged, and not where the model allows that. */

@@ -124,6 +124,7 @@ final class EditedLines {
             property recovers : AG (press.jammed implies AF not press.jammed)
             property goes_on : AG (EX not deadlock and AX not deadlock)
             property serviced : EF in Service
+            property worn_out : AG (in Blunt implies EF in Sharp)
             property may_work : E[press.idle U press.busy] and EG not press.worn
             property starts : A[press.idle U press.busy or in Service] or EF press.busy
             property confirmed : clock.tick leads to press.done within 6ms unless press.jammed or in Service

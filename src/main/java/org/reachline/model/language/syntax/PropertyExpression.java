@@ -2,6 +2,7 @@ package org.reachline.model.language.syntax;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.ModelException;
@@ -47,6 +48,18 @@ public sealed interface PropertyExpression {
         return this instanceof Atom(Expression.Marked(Reference path)) ? Optional.of(path) : Optional.empty();
     }
 
+    /** Returns the name in the {@code in} that it was written as, if it is nothing more. */
+    default Optional<String> loneMode() {
+        List<PropertyExpression> parts =
+                this instanceof Applied(Operator operator, List<PropertyExpression> all) && operator == Operator.OR
+                        ? all
+                        : List.of(this);
+        Set<String> names = parts.stream()
+                .map(part -> part instanceof In in ? in.written().text() : "")
+                .collect(Collectors.toSet());
+        return names.stream().findFirst().filter(name -> names.size() == 1 && !name.isEmpty());
+    }
+
     /** Returns the response of a {@code leads to} without what follows {@code unless}. */
     default PropertyExpression withoutExcuse() {
         return excuse().isPresent() ? ((Applied) this).parts().getFirst() : this;
@@ -85,8 +98,12 @@ public sealed interface PropertyExpression {
         }
     }
 
-    /** {@code in configuration} */
-    record In(Name configuration) implements PropertyExpression {}
+    /**
+     * {@code in configuration}
+     *
+     * @param written what stands after {@code in}. If that means several configurations, each is one part of an {@code or}.
+     */
+    record In(Name configuration, Name written) implements PropertyExpression {}
 
     /** {@code live path}, which is only ever a whole property. */
     record Live(Reference path) implements PropertyExpression {}

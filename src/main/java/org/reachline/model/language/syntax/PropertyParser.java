@@ -238,7 +238,8 @@ public final class PropertyParser {
             return scope -> junction(
                     false,
                     scope.configurations(name.in(scope)).stream()
-                            .<PropertyExpression>map(PropertyExpression.In::new)
+                            .<PropertyExpression>map(
+                                    configuration -> new PropertyExpression.In(configuration, name.in(scope)))
                             .toList(),
                     start);
         }

@@ -137,10 +137,13 @@ final class MemberText {
             }
             case PropertyExpression.Bracketed(PropertyExpression.Atom name) -> "(" + formula(name) + ")";
             case PropertyExpression.Deadlock(Name word) -> word.text();
-            case PropertyExpression.In(Name configuration) -> "in " + configuration.text();
+            case PropertyExpression.In in -> "in " + in.written().text();
             case PropertyExpression.Live(Reference path) -> "live " + path(path);
             case PropertyExpression.Applied applied ->
-                applied.operator().spell(applied.parts().stream().map(this::formula));
+                applied.loneMode()
+                        .map("in "::concat)
+                        .orElseGet(() -> applied.operator()
+                                .spell(applied.parts().stream().map(this::formula)));
         };
     }
 

@@ -65,7 +65,7 @@ record PropertyChecker(Resolver resolver) {
                     throw deadlock.ambiguous();
                 }
             }
-            case PropertyExpression.In(Name configuration) ->
+            case PropertyExpression.In(Name configuration, Name _) ->
                 throw configuration.error(
                         "a property in a module or configuration is judged within one configuration, so it cannot have 'in'; move it to the top level");
             case PropertyExpression.Live(Reference path) ->

@@ -99,7 +99,7 @@ interface PropertyNames {
             case PropertyExpression.Atom(Expression test) -> atom(test);
             case PropertyExpression.Bracketed(PropertyExpression.Atom name) -> resolve(name);
             case PropertyExpression.Deadlock word -> deadlock(word);
-            case PropertyExpression.In(Name name) -> in(name);
+            case PropertyExpression.In(Name name, Name _) -> in(name);
             case PropertyExpression.Live(Reference path) -> live(path);
             case PropertyExpression.Applied(Operator operator, List<PropertyExpression> operands) ->
                 apply(operator, operands.stream().map(this::resolve).toList());

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.LeftOut;
 import org.reachline.model.task.Progress;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.semantics.warning.Warning;
 
 /** What a user gets back for one model. Jackson reads and writes it in the documented JSON form. Its only map is {@code constants}, so that it can be turned from CBOR into JSON without being decoded. */
@@ -324,12 +325,20 @@ public sealed interface Result {
         }
     }
 
-    /** The first counterexample of a job that was told to fail fast. */
+    /**
+     * The first counterexample of a job that was told to fail fast.
+     *
+     * @param verdicts what its progress had shown, if anything
+     */
     @JsonIgnoreProperties(value = "status", allowGetters = true)
     record Stopped(
             String model,
             String job,
             Counterexample counterexample,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            VerdictsSoFar verdicts,
+
             JobWork work,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
@@ -342,13 +351,13 @@ public sealed interface Result {
         }
 
         public Stopped(String model, String job, Counterexample counterexample, JobWork work) {
-            this(model, job, counterexample, work, null, Map.of());
+            this(model, job, counterexample, null, work, null, Map.of());
         }
 
         @Override
         public Stopped labelled(
                 UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
-            return new Stopped(model, job, counterexample, change.apply(work), comparison, values);
+            return new Stopped(model, job, counterexample, verdicts, change.apply(work), comparison, values);
         }
 
         @Override
@@ -395,7 +404,8 @@ public sealed interface Result {
     /**
      * A job that has ended with no verdict: it is invalid, refused, failed or cancelled.
      *
-     * @param counterexamples those that a failed job had found and replayed
+     * @param counterexamples those that it had found and replayed
+     * @param verdicts what its progress had shown, if anything
      */
     record Unanswered(
             String model,
@@ -405,12 +415,15 @@ public sealed interface Result {
             List<Counterexample> counterexamples,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            VerdictsSoFar verdicts,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             RevisionComparison against,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants)
             implements Result {
         public Unanswered(String model, String job, Status status, String error, List<Counterexample> counterexamples) {
-            this(model, job, status, error, counterexamples, null, Map.of());
+            this(model, job, status, error, counterexamples, null, null, Map.of());
         }
 
         public Unanswered {
@@ -429,7 +442,7 @@ public sealed interface Result {
         @Override
         public Unanswered labelled(
                 UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
-            return new Unanswered(model, job, status, error, counterexamples, comparison, values);
+            return new Unanswered(model, job, status, error, counterexamples, verdicts, comparison, values);
         }
     }
 

@@ -9,13 +9,17 @@ public interface VerdictLog {
     VerdictLog NONE = (_, _) -> {};
 
     /**
-     * Has the job's progress show these verdicts.
+     * What a log has not been given before.
      *
-     * @param news the rulings that it has not been given before, which a later driver needs to keep them
+     * @param rulings a later driver needs them to keep the verdicts
+     * @param found the counterexamples among them, for a job that ends without a driver
      */
-    void show(VerdictsSoFar known, Decisions news);
+    record News(Decisions rulings, List<Counterexample> found) {}
 
-    /** Returns the news of the job's earlier drivers, in any order. Each may be unpacked only when it is read. */
+    /** Has the job's progress show these verdicts. */
+    void show(VerdictsSoFar known, News news);
+
+    /** Returns the rulings of the job's earlier drivers, in any order. Each may be unpacked only when it is read. */
     default List<Decisions> shownEarlier() {
         return List.of();
     }

@@ -17,6 +17,7 @@ import org.reachline.model.task.Witness;
 /**
  * All that a {@link Board} holds at one moment, in a form that can be sent and stored. It has a meaning only beside its model.
  *
+ * @param questions their digest. A board with other questions takes nothing of it.
  * @param rulings by the question's place in {@link ModelQuestions#all}
  * @param configurations one for each of the model's, or none if it has only {@link #newOn new} rulings
  * @param largestSeen by property, as is the next
@@ -25,6 +26,7 @@ import org.reachline.model.task.Witness;
  * @param contradiction see {@link Board#contradiction}
  */
 public record Decisions(
+        long questions,
         Map<Integer, Ruling> rulings,
         List<OfConfiguration> configurations,
         Map<Integer, Long> largestSeen,
@@ -48,6 +50,7 @@ public record Decisions(
                 board.smallestSeen(property).ifPresent(value -> smallest.put(property, value));
             });
             return new Decisions(
+                    board.questions().digest(),
                     rulings,
                     IntStream.range(
                                     0,
@@ -78,6 +81,7 @@ public record Decisions(
                 }
             });
             return new Decisions(
+                    board.questions().digest(),
                     rulings,
                     List.of(),
                     Map.of(),
@@ -134,8 +138,16 @@ public record Decisions(
         return ruling instanceof Ruling.Failed failure ? failure.length() : 0;
     }
 
+    /** Another build may list the questions of the same model otherwise. */
+    public boolean areAbout(Board board) {
+        return questions == board.questions().digest();
+    }
+
     /** Posts it all to a board of the same model, which replays the failures that are new to it. */
     public void postTo(Board board) {
+        if (!areAbout(board)) {
+            return;
+        }
         postRunsTo(board);
         postRulings(board, Ruling.Passed.class::isInstance);
         for (int index = 0; index < configurations.size(); index++) {
@@ -147,7 +159,8 @@ public record Decisions(
     public boolean postShortestFindingTo(Board board) {
         List<Question> all = board.questions().all();
         Optional<Integer> shortest = rulings.keySet().stream()
-                .filter(index -> rulings.get(index) instanceof Ruling.Failed
+                .filter(index -> areAbout(board)
+                        && rulings.get(index) instanceof Ruling.Failed
                         && board.questions().isFindingIfFailed(all.get(index)))
                 .min(Comparator.comparingInt(index -> lengthOf(rulings.get(index))));
         shortest.ifPresent(index -> post(board, all.get(index), requireNonNull(rulings.get(index))));
@@ -156,6 +169,9 @@ public record Decisions(
 
     /** Posts only what real runs have shown. */
     public void postRunsTo(Board board) {
+        if (!areAbout(board)) {
+            return;
+        }
         if (distrusted) {
             board.distrustDeciders();
         }

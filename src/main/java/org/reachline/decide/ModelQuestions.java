@@ -1,10 +1,16 @@
 package org.reachline.decide;
 
+import com.google.common.base.Suppliers;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.model.Claim;
+import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.language.ParsedModel;
@@ -15,6 +21,7 @@ import org.reachline.model.language.text.UnkeptInstance;
 public final class ModelQuestions {
     private final ParsedModel parsed;
     private final List<Question> all = new ArrayList<>();
+    private final Supplier<Long> digest = Suppliers.memoize(this::hashOfNames);
 
     public ModelQuestions(ParsedModel parsed) {
         this.parsed = parsed;
@@ -63,6 +70,41 @@ public final class ModelQuestions {
 
     public List<Question> all() {
         return Collections.unmodifiableList(all);
+    }
+
+    /** Is equal for two builds only if they number the questions, the places and the transitions of a model alike. */
+    long digest() {
+        return digest.get();
+    }
+
+    private long hashOfNames() {
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        Consumer<String> name = text -> hasher.putInt(text.length()).putUnencodedChars(text);
+        for (Configuration net : model().configurations()) {
+            name.accept(net.name());
+            net.places().forEach(place -> name.accept(place.name()));
+            net.transitions().forEach(transition -> name.accept(transition.name()));
+        }
+        model().switches().forEach(change -> name.accept(change.name()));
+        for (Question question : all) {
+            name.accept(question.getClass().getSimpleName() + " of " + subjectOf(question));
+            name.accept(
+                    switch (question) {
+                        case Question.InvariantHolds(int where, int index) ->
+                            model().configurations()
+                                    .get(where)
+                                    .invariants()
+                                    .get(index)
+                                    .name();
+                        case Question.NoLostEvent lost -> lost.event().input();
+                        case Question.NoKeepLoss keep -> keep.loss().change().name();
+                        case Question.NothingToKeep keep ->
+                            keep.instance().change().name() + " "
+                                    + keep.instance().firstPlace();
+                        default -> "";
+                    });
+        }
+        return hasher.hash().asLong();
     }
 
     /** A local property comes once for each configuration that has it. */

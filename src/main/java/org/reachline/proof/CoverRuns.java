@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.decide.Resources;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.failure.OptionalWork;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Store;
@@ -86,9 +87,10 @@ final class CoverRuns {
         }
         Store store = resources.store();
         byte[] key = store.equals(Store.NONE) ? new byte[0] : CoverKeys.of(net, query);
-        Optional<byte[]> stored = store.get(key);
+        Optional<A> stored = OptionalWork.attempt(
+                "a stored proof", () -> store.get(key).map(bytes -> Cbor.read(bytes, query.answerType())));
         if (stored.isPresent()) {
-            run.solved = new Solved<>(Cbor.read(stored.orElseThrow(), query.answerType()), true);
+            run.solved = new Solved<>(stored.orElseThrow(), true);
         } else if (!guessesSizes || isInterface || !largeShapes.has(net, query, mostWork)) {
             search(net, query, mostWork, run).ifPresent(whole -> store.put(key, Cbor.write(whole)));
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.proof.LadderRuns.climb;
 import static org.reachline.proof.LadderRuns.proofOf;
 
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,8 +15,10 @@ import org.reachline.decide.Question;
 import org.reachline.decide.Resources;
 import org.reachline.decide.Ruling;
 import org.reachline.model.language.ModelReader;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Store;
 import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
@@ -227,6 +230,24 @@ class LadderTest {
         assertThat(board.isDecided()).isFalse();
         assertThat(proofOf(board, "two.cycle")).isEmpty();
         assertThat(proofOf(board, "two.works")).isEmpty();
+    }
+
+    @Test
+    void aStoredProofOfAnotherFormatIsADefectAndIsProvedAnew() {
+        Store garbled = new Store() {
+            @Override
+            public Optional<byte[]> get(byte[] key) {
+                return Optional.of(Cbor.write("of another format"));
+            }
+
+            @Override
+            public boolean put(byte[] key, byte[] value) {
+                return false;
+            }
+        };
+
+        assertThat(withStore(LINE.formatted(OPERATOR, 900), garbled).rebuilt(0)).containsExactly("one", "two");
+        assertThat(Defects.drain()).isNotEmpty();
     }
 
     private static Board withStore(String text, Store store) {

@@ -2,15 +2,19 @@ package org.reachline.check.deciding;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
@@ -49,6 +53,7 @@ public final class Deciders {
 
     private static final String CONTRADICTION = "contradicted decisions";
 
+    private static final String GENERATION = "generation of proofs";
     private static final String CUT_OFF = "cut-off decisions";
 
     /** A later check may have more cores, so a cut-off is not final. */
@@ -85,18 +90,35 @@ public final class Deciders {
 
     /** Does the same for a caller that has the model's {@link ModelBytes bytes}, and may reuse. */
     public Optional<Answer> stored(ParsedModel model, byte[] identity) {
+        return stored(model, identity, this::generation);
+    }
+
+    private Optional<Answer> stored(ParsedModel model, byte[] identity, Supplier<byte[]> generation) {
         return OptionalWork.attempt(
                 STORED,
                 () -> store.get(keyOf(CONTRADICTION, identity))
                         .map(_ -> new Whole(0, Decisions.distrusting(new ModelQuestions(model))))
-                        .or(() -> store.get(keyOf(DECISIONS, identity)).map(value -> Cbor.read(value, Whole.class)))
+                        .or(() -> store.get(keyOf(DECISIONS, generation.get(), identity))
+                                .map(value -> Cbor.read(value, Whole.class)))
                         .map(whole ->
                                 Answer.of(whole.decisions(), Source.STORED).withWork(Work.saving(whole.cpuMillis()))));
     }
 
-    /** Notes that a proof of this model was wrong. Later checks count it, since the deciders would give that proof again. May block. */
+    /**
+     * Notes that a proof of this model was wrong. Later checks count it, since the deciders may give that proof again. Other models may
+     * share any of its proofs, so a new generation of stored proofs and decisions begins. May block.
+     */
     public void distrustProofs(ParsedModel model) {
-        var _ = OptionalWork.run(STORED, () -> store.put(keyOf(CONTRADICTION, ModelBytes.of(model)), new byte[0]));
+        var _ = OptionalWork.run(STORED, () -> {
+            var _ = store.put(keyOf(CONTRADICTION, ModelBytes.of(model)), new byte[0]);
+            store.update(
+                    keyOf(GENERATION),
+                    _ -> Longs.toByteArray(ThreadLocalRandom.current().nextLong()));
+        });
+    }
+
+    private byte[] generation() {
+        return store.getLatest(keyOf(GENERATION)).orElseGet(() -> new byte[Long.BYTES]);
     }
 
     /** Notes what was known of a faulty model when its other verdicts had had their time. May block. */
@@ -104,7 +126,7 @@ public final class Deciders {
         var _ = OptionalWork.run(
                 STORED,
                 () -> store.update(
-                        keyOf(CUT_OFF, ModelBytes.of(model)),
+                        keyOf(CUT_OFF, generation(), ModelBytes.of(model)),
                         _ -> Cbor.write(new CutOff(System.currentTimeMillis(), known))));
     }
 
@@ -112,7 +134,7 @@ public final class Deciders {
     public Optional<Decisions> earlierCutOff(ParsedModel model) {
         return OptionalWork.attempt(
                 STORED,
-                () -> store.getLatest(keyOf(CUT_OFF, ModelBytes.of(model)))
+                () -> store.getLatest(keyOf(CUT_OFF, generation(), ModelBytes.of(model)))
                         .map(value -> Cbor.read(value, CutOff.class))
                         .filter(entry -> Math.abs(System.currentTimeMillis() - entry.epochMillis)
                                 < CUT_OFF_REMEMBERED.toMillis())
@@ -129,12 +151,18 @@ public final class Deciders {
     public TaskRun start(byte[] task, CheckOptions options, List<Assignment.Member> members, Executor threads) {
         Optional<WalkOrder> order = Optional.of(task).filter(WalkOrder::isOne).map(WalkOrder::read);
         byte[] model = order.map(WalkOrder::model).orElse(task);
+        Supplier<byte[]> generation = Suppliers.memoize(this::generation);
         DecidingRun run = new DecidingRun(
-                options.failFast() ? onlyWalks(order) : inOrder, options.reuse() ? store : Store.NONE, memory, members);
+                options.failFast() ? onlyWalks(order) : inOrder,
+                options.reuse() ? store : Store.NONE,
+                generation,
+                memory,
+                members);
         if (options.verdictsOnly()) {
             run.giveUpWhenFruitless(LEAST_FRUITLESS_WORK, MOST_TRIAL_WORK);
         }
-        threads.execute(() -> run.complete(() -> JobBudget.ofTask(model).call(() -> answer(model, options, run))));
+        threads.execute(() ->
+                run.complete(() -> JobBudget.ofTask(model).call(() -> answer(model, options, generation, run))));
         return run;
     }
 
@@ -144,24 +172,25 @@ public final class Deciders {
                 : List.of();
     }
 
-    private Answer answer(byte[] identity, CheckOptions options, DecidingRun run) {
+    private Answer answer(byte[] identity, CheckOptions options, Supplier<byte[]> generation, DecidingRun run) {
         ParsedModel model = ModelBytes.read(identity);
         if (!options.reuse()) {
             return Answer.of(run.decide(new ModelQuestions(model)), Source.PROVED);
         }
-        return stored(model, identity).orElseGet(() -> {
+        return stored(model, identity, generation).orElseGet(() -> {
             Decisions found = run.decide(new ModelQuestions(model));
             if (run.isWhole()) {
                 Whole whole = new Whole(run.progress().cpuMillis() + run.savedMillis(), found);
-                var _ = OptionalWork.run(STORED, () -> store.put(keyOf(DECISIONS, identity), Cbor.write(whole)));
+                var _ = OptionalWork.run(
+                        STORED, () -> store.put(keyOf(DECISIONS, generation.get(), identity), Cbor.write(whole)));
             }
             return Answer.of(found, Source.PROVED).withWork(Work.saving(run.savedMillis()));
         });
     }
 
     /** Another build may read the bytes otherwise, decide more, or have mended a wrong proof. */
-    private static byte[] keyOf(String kind, byte[] identity) {
-        return Bytes.concat((kind + " of " + Release.version() + "\n").getBytes(UTF_8), identity);
+    private static byte[] keyOf(String kind, byte[]... parts) {
+        return Bytes.concat((kind + " of " + Release.version() + "\n").getBytes(UTF_8), Bytes.concat(parts));
     }
 
     private static void passUnconnectedConfigurations(Board board, Resources unused) {

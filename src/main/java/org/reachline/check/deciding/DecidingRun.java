@@ -68,9 +68,15 @@ final class DecidingRun implements TaskRun {
 
     private Optional<Answer> interim = Optional.empty();
 
-    DecidingRun(List<Decider> deciders, Store store, MemoryPool pool, List<Assignment.Member> members) {
+    /** @param generation that of the stored proofs which may be used */
+    DecidingRun(
+            List<Decider> deciders,
+            Store store,
+            Supplier<byte[]> generation,
+            MemoryPool pool,
+            List<Assignment.Member> members) {
         this.deciders = deciders;
-        timed = new TimedStore(store);
+        timed = new TimedStore(store, generation);
         this.store = store.equals(Store.NONE) ? store : timed;
         this.pool = pool;
         memory = new MemoryAccount(pool);

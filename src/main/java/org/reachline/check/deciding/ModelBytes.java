@@ -27,6 +27,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Fairness;
@@ -37,6 +38,7 @@ import org.reachline.model.StateFormula;
 import org.reachline.model.TokenCondition;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.platform.store.NumberWriter;
@@ -44,15 +46,15 @@ import org.reachline.platform.store.NumberWriter;
 /**
  * A whole parsed model as the bytes of a task. Unlike a canonical task it keeps all names and the order, so its questions are the
  * model's own. It leaves out the files and lines of declarations, so models that differ only in those share a task and its stored answer.
- * Equal models give equal bytes in every process. Only the build that wrote them reads them.
+ * Equal models give equal bytes in every process. They name each constant, and each record with its components, so a build with other types refuses them.
  *
  * <p>The bytes list each distinct value once, after its parts, which it names by their numbers. Configurations share most of their
  * transitions and formulas, so that is far shorter than a tree, as CBOR would write it, and is read back with the same sharing.
  */
-@SuppressWarnings("EnumOrdinal") // No other build reads the bytes.
+@SuppressWarnings("EnumOrdinal") // The mark has the version of the tags.
 public final class ModelBytes {
     /** No canonical task begins so. */
-    private static final byte[] MARK = "whole model 2\n".getBytes(UTF_8);
+    private static final byte[] MARK = "whole model 3\n".getBytes(UTF_8);
 
     private enum Tag {
         NULL,
@@ -81,14 +83,20 @@ public final class ModelBytes {
                         Stream.of(parts).map(RecordComponent::getAccessor).toList();
                 constructor.setAccessible(true);
                 accessors.forEach(accessor -> accessor.setAccessible(true));
-                return new Shape(constructor, accessors);
+                return new Shape(
+                        Stream.of(parts)
+                                .map(RecordComponent::getName)
+                                .collect(Collectors.joining(",", type.getName() + " ", "")),
+                        constructor,
+                        accessors);
             } catch (NoSuchMethodException e) {
                 throw new IllegalStateException(e);
             }
         }
     };
 
-    private record Shape(Constructor<?> constructor, List<Method> accessors) {}
+    /** @param signature the name of the type, a space, and the names of its components */
+    private record Shape(String signature, Constructor<?> constructor, List<Method> accessors) {}
 
     /** {@link Arrays#hashCode} gives many short lists of small numbers the same hash. */
     private static final Hash.Strategy<int[]> SAME_NUMBERS = new Hash.Strategy<>() {
@@ -180,7 +188,7 @@ public final class ModelBytes {
             case Record record -> compound(Tag.RECORD, typeAndParts(record));
             case List<?> list -> compound(Tag.LIST, list.toArray());
             case Enum<?> constant ->
-                compound(Tag.ENUM, constant.getDeclaringClass().getName(), constant.ordinal());
+                compound(Tag.ENUM, constant.getDeclaringClass().getName(), constant.name());
             case Set<?> set -> compound(Tag.SET, inFixedOrder(set).toArray());
             case Map<?, ?> map -> compound(Tag.MAP, pairs(map.entrySet()).toArray());
             case SetMultimap<?, ?> map ->
@@ -233,9 +241,10 @@ public final class ModelBytes {
     }
 
     private static @Nullable Object[] typeAndParts(Record record) {
-        List<Method> accessors = SHAPES.get(record.getClass()).accessors();
+        Shape shape = SHAPES.get(record.getClass());
+        List<Method> accessors = shape.accessors();
         @Nullable Object[] parts = new Object[1 + accessors.size()];
-        parts[0] = record.getClass().getName();
+        parts[0] = shape.signature();
         try {
             for (int index = 1; index < parts.length; index++) {
                 parts[index] = accessors.get(index - 1).invoke(record);
@@ -276,9 +285,13 @@ public final class ModelBytes {
     private static Object assemble(Tag tag, List<Object> parts) {
         try {
             return switch (tag) {
-                case ENUM -> modelType(parts.getFirst()).getEnumConstants()[(Integer) parts.getLast()];
+                case ENUM ->
+                    Stream.of(modelType((String) parts.getFirst()).getEnumConstants())
+                            .filter(constant -> ((Enum<?>) constant).name().equals(parts.getLast()))
+                            .findFirst()
+                            .orElseThrow(() -> otherBuild(parts.getFirst()));
                 case RECORD ->
-                    SHAPES.get(modelType(parts.getFirst()))
+                    shapeOf((String) parts.getFirst())
                             .constructor()
                             .newInstance(parts.subList(1, parts.size()).toArray());
                 case SET -> ImmutableSet.copyOf(parts);
@@ -298,8 +311,27 @@ public final class ModelBytes {
         }
     }
 
-    private static Class<?> modelType(Object name) throws ClassNotFoundException {
-        checkArgument(name.toString().startsWith(Model.class.getPackageName() + "."), "%s is no part of a model", name);
-        return Class.forName(name.toString());
+    private static Shape shapeOf(String signature) {
+        Class<?> type = modelType(signature.substring(0, signature.indexOf(' ')));
+        if (!type.isRecord() || !SHAPES.get(type).signature().equals(signature)) {
+            throw otherBuild(type.getName());
+        }
+        return SHAPES.get(type);
+    }
+
+    private static Class<?> modelType(String name) {
+        checkArgument(name.startsWith(Model.class.getPackageName() + "."), "%s is no part of a model", name);
+        try {
+            return Class.forName(name);
+        } catch (ClassNotFoundException _) {
+            throw otherBuild(name);
+        }
+    }
+
+    /** No other try on this build could do better, and the model is not at fault. */
+    private static NoVerdictException otherBuild(Object type) {
+        return new NoVerdictException(
+                NoVerdictException.Reason.OVER_BUDGET,
+                "the job's node and that of its proofs run builds that differ in " + type + "; finish the upgrade");
     }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.reachline.platform.store.Store;
 
 /**
@@ -16,19 +17,22 @@ import org.reachline.platform.store.Store;
  * storing thread since its last look-up. Thread-safe.
  */
 final class TimedStore implements Store {
-    private static final byte[] KIND = "timed 1\n".getBytes(UTF_8);
+    private static final byte[] KIND = "timed 2\n".getBytes(UTF_8);
 
     private final Store store;
+    private final Supplier<byte[]> generation;
     private final ThreadLocal<Long> lookedUpNanos = ThreadLocal.withInitial(TimedStore::threadNanos);
     private final LongAdder savedNanos = new LongAdder();
 
-    TimedStore(Store store) {
+    /** @param generation is a part of each key, and of one length */
+    TimedStore(Store store, Supplier<byte[]> generation) {
+        this.generation = generation;
         this.store = store;
     }
 
     @Override
     public Optional<byte[]> get(byte[] key) {
-        Optional<byte[]> found = store.get(Bytes.concat(KIND, key));
+        Optional<byte[]> found = store.get(Bytes.concat(KIND, generation.get(), key));
         lookedUpNanos.set(threadNanos());
         found.ifPresent(value -> savedNanos.add(Longs.fromByteArray(value)));
         return found.map(value -> Arrays.copyOfRange(value, Long.BYTES, value.length));
@@ -37,7 +41,9 @@ final class TimedStore implements Store {
     @Override
     public boolean put(byte[] key, byte[] value) {
         long sinceNanos = lookedUpNanos.get();
-        return store.put(Bytes.concat(KIND, key), Bytes.concat(Longs.toByteArray(threadNanos() - sinceNanos), value));
+        return store.put(
+                Bytes.concat(KIND, generation.get(), key),
+                Bytes.concat(Longs.toByteArray(threadNanos() - sinceNanos), value));
     }
 
     long savedMillis() {

@@ -440,7 +440,10 @@ final class DecidingDriver implements Job {
                     late,
                     () -> decided()
                             .result(
-                                    whyOpen(limit),
+                                    whyOpen(limit)
+                                            + deciders.failure()
+                                                    .map(cause -> "; the proofs have failed: " + cause)
+                                                    .orElse(""),
                                     options.verdictsOnly() || limit == null ? null : withAdvice(limit))));
         }
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
+import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
@@ -34,6 +35,9 @@ final class JobDeciders {
     /** Spare walks begin once such a period has brought no verdict. */
     private static final long STALLED_MILLIS = 3_000;
 
+    /** A start fails if another job has filled the heap, which passes. */
+    private static final int MOST_FAILED_LAUNCHES = 5;
+
     private final ParsedModel parsed;
     private final CheckOptions options;
     private final TaskRunner runner;
@@ -48,6 +52,7 @@ final class JobDeciders {
     private final CompletableFuture<Void> withdrawn = new CompletableFuture<>();
 
     private final SpareWalks spareWalks;
+    private final ShownPaths paths = new ShownPaths();
 
     private volatile boolean started;
 
@@ -65,6 +70,10 @@ final class JobDeciders {
     private boolean fromStore;
     private long savedMillis;
     private @Nullable VerdictsSoFar shown;
+    private int failedLaunches;
+
+    /** Is null unless their last task has failed, or was about other questions. */
+    private @Nullable String failure;
 
     /** @param steps runs a step of the job, after which that looks at what has changed here */
     JobDeciders(
@@ -87,8 +96,10 @@ final class JobDeciders {
     /** Posts what the job's earlier drivers have shown. */
     void recall(List<Decisions> shownEarlier) {
         for (Decisions earlier : shownEarlier) {
-            earlier.postTo(board.get());
-            logged.putAll(earlier.rulings());
+            if (earlier.areAbout(board.get())) {
+                earlier.postTo(board.get());
+                logged.putAll(earlier.rulings());
+            }
         }
         show();
     }
@@ -120,6 +131,10 @@ final class JobDeciders {
                 "the start of the deciders",
                 () -> Optional.of(trial ? runner.tryDeciding(parsed, options) : runner.decide(parsed, options)));
         ended = launched.isEmpty();
+        if (ended && ++failedLaunches < MOST_FAILED_LAUNCHES) {
+            CompletableFuture.delayedExecutor(STALLED_MILLIS, TimeUnit.MILLISECONDS, steps)
+                    .execute(() -> launch(trial && !wanted));
+        }
         launched.ifPresent(run -> {
             started = true;
             running = run;
@@ -128,8 +143,11 @@ final class JobDeciders {
                 run.confirm();
             }
             var _ = run.answer()
-                    .whenComplete((answer, failure) -> steps.execute(() -> {
-                        (failure == null ? Optional.of(answer) : run.interim()).ifPresent(this::take);
+                    .whenComplete((answer, thrown) -> steps.execute(() -> {
+                        failure = thrown == null || Failures.isCancellation(thrown)
+                                ? null
+                                : Failures.cause(thrown).getMessage();
+                        (thrown == null ? Optional.of(answer) : run.interim()).ifPresent(this::take);
                         noteEnd(trial);
                     }));
             lookAgainAt(run);
@@ -202,6 +220,9 @@ final class JobDeciders {
     }
 
     void post(Decisions decisions) {
+        if (!decisions.areAbout(board.get())) {
+            failure = "another build of Reachline has run them, and has listed other questions";
+        }
         if (!board.get().hasFinding() && decisions.postShortestFindingTo(board.get())) {
             show();
         }
@@ -217,13 +238,18 @@ final class JobDeciders {
             shown = known;
             Decisions news = Decisions.newOn(board.get(), logged);
             logged.putAll(news.rulings());
-            log.show(known, news);
+            log.show(known, new VerdictLog.News(news, paths.of(board.get().questions(), news)));
         }
     }
 
     /** Runs an action within the step that first {@link #take takes} an answer. */
     void whenFirstHeardOf(Runnable action) {
         var _ = firstNews.thenRun(action);
+    }
+
+    /** Returns why they have ended before their budgets were spent, if they have. */
+    Optional<String> failure() {
+        return Optional.ofNullable(failure);
     }
 
     boolean haveStarted() {

@@ -28,7 +28,7 @@ public final class LocalJob implements Job {
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     private final CompletableFuture<Void> read = new CompletableFuture<>();
-    private volatile VerdictLog log = VerdictLog.NONE;
+    private volatile RememberingLog log = new RememberingLog(VerdictLog.NONE);
     private volatile boolean hadTurn;
     private volatile boolean ranOutOfHeap;
 
@@ -42,7 +42,7 @@ public final class LocalJob implements Job {
 
     /** Says, before it begins, who is to hear of each verdict that comes before the result. */
     public void showVerdictsTo(VerdictLog listener) {
-        log = listener;
+        log = new RememberingLog(listener);
     }
 
     /** Has the executor read the model and start on its tasks. */
@@ -91,7 +91,7 @@ public final class LocalJob implements Job {
 
     /** What waits for the result goes on in this thread, and is not to be interrupted with the job's own work. */
     private void end(Result last) {
-        var _ = Interruption.shielded(() -> result.complete(last));
+        var _ = Interruption.shielded(() -> result.complete(log.keptIn(last)));
     }
 
     /** Once the model is read, the driver watches the time limit. A job that has shown verdicts must be read, to end with them. */

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
+import org.reachline.decide.Ruling;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.task.Goal;
@@ -20,7 +21,12 @@ import org.reachline.model.task.Witness;
  */
 record Trace(@Nullable Trace start, List<Counterexample.Entry> rest, long length, long characters) {
     static final Trace EMPTY = new Trace(null, List.of(), 0, 0);
-    static final Trace LEFT_OUT = new Trace(null, List.of(), Witness.MAX_MOVES + 1L, 0);
+
+    static Trace of(Ruling.Failed failure, Model model) {
+        return failure.traceLeftOut()
+                ? new Trace(null, List.of(), Witness.MAX_MOVES + 1L, 0)
+                : EMPTY.followedBy(model.initial(), failure.moves(), model);
+    }
 
     /** Extends a trace that ends at the witness's entry. The switch of an exit witness is taken too. */
     Trace followedBy(Witness witness, Model model) {

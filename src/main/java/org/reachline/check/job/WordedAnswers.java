@@ -136,11 +136,7 @@ final class WordedAnswers {
             if (question instanceof Question.NoLostEvent(RequiredEvent event)
                     && !counted.lostEvents().contains(event)) {
                 board.failure(question)
-                        .ifPresent(failure -> losses.add(new LostEvents.Loss(
-                                event,
-                                failure.traceLeftOut()
-                                        ? Trace.LEFT_OUT
-                                        : Trace.EMPTY.followedBy(model.initial(), failure.moves(), model))));
+                        .ifPresent(failure -> losses.add(new LostEvents.Loss(event, Trace.of(failure, model))));
             }
         }
         return losses;

@@ -17,6 +17,7 @@ import org.reachline.check.Reuse;
 import org.reachline.check.RevisionComparison;
 import org.reachline.model.Model;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.semantics.warning.Warning;
 
 /** One model's result for a person: the verdict, a table of configurations, counterexamples and warnings. */
@@ -50,6 +51,7 @@ public final class TextReport {
             case Result.Stopped stopped -> {
                 report.lines.add(stopped.model() + ": STOPPED at the first counterexample");
                 report.addConditions(stopped);
+                report.addShown(stopped.verdicts());
                 report.addCounterexamples(stopped);
             }
             case Result.Pending pending ->
@@ -62,6 +64,7 @@ public final class TextReport {
             case Result.Unanswered unanswered -> {
                 report.lines.addAll(of(unanswered).lines().toList());
                 report.addConditions(unanswered);
+                report.addShown(unanswered.verdicts());
                 report.addCounterexamples(unanswered);
             }
         }
@@ -118,6 +121,24 @@ public final class TextReport {
         VerdictText.conditions(result).forEach(line -> lines.add("  " + line));
         if (link != null) {
             lines.add("  Job " + result.job() + ": " + link);
+        }
+    }
+
+    private void addShown(@Nullable VerdictsSoFar shown) {
+        if (shown == null) {
+            return;
+        }
+        lines.add(String.format(
+                Locale.ROOT,
+                "  Verdicts until then: %,d passed, %,d failed, %,d open",
+                shown.passed(),
+                shown.failed(),
+                shown.open()));
+        if (!shown.findings().isEmpty()) {
+            lines.add("  FAILS: " + Wording.some(shown.findings()));
+        }
+        if (!shown.holding().isEmpty()) {
+            lines.add("  Holds: " + Wording.some(shown.holding()));
         }
     }
 

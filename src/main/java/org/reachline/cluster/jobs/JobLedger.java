@@ -31,6 +31,7 @@ import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.platform.failure.OptionalWork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +63,7 @@ public final class JobLedger {
 
     private final Expiries ended = new Expiries();
     private final JobEndings endings;
+    private final JobNotes notes;
 
     private Consumer<String> onEnd = _ -> {};
     private Consumer<LedgerEntry> onAdoption = _ -> {};
@@ -72,6 +74,7 @@ public final class JobLedger {
         this.environment = environment;
         admission = new JobAdmission(lead, limits, footprint);
         parts = new SourceParts(lead, footprint);
+        notes = new JobNotes(lead);
         uptime = new UptimeClock(lead, environment);
         endings = new JobEndings(lead, uptime, footprint, job -> spec(job).sources());
 
@@ -178,11 +181,17 @@ public final class JobLedger {
         onEnd = listener;
     }
 
-    /** Gives a job its result, unless it has one. */
+    /** Gives a job its result, unless it has one. That keeps the verdicts that the job has shown. */
     public void end(LedgerEntry entry, JobEnding ending) {
         if (entry.claimEnding()) {
             Map<String, byte[]> puts = new HashMap<>();
-            EndRecord.Brief end = endings.add(entry.job().id(), ending, environment.wallMillis(), puts);
+            JobEnding whole = ending.status().hasVerdicts()
+                    ? ending
+                    : OptionalWork.attempt(
+                                    "a job's shown verdicts",
+                                    () -> notes.shown(entry.job().id()).map(ending::keeping))
+                            .orElse(ending);
+            EndRecord.Brief end = endings.add(entry.job().id(), whole, environment.wallMillis(), puts);
             write(puts, Set.of(), () -> close(entry, end));
         }
     }
@@ -227,6 +236,10 @@ public final class JobLedger {
     /** Tells whether a job is a query, and so no check of its model. */
     public boolean isQuery(JobRecord job) {
         return job.query() || StoredJob.isUnmarkedQuery(Records.get(lead, JOB + job.id()), parts::read);
+    }
+
+    public JobNotes notes() {
+        return notes;
     }
 
     public JobEndings endings() {

@@ -16,11 +16,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
+import org.reachline.check.ShownVerdicts;
+import org.reachline.check.VerdictLog;
 import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.Protocols;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.store.Cbor;
 
 /**
@@ -34,6 +37,9 @@ public final class JobNotes {
     private static final String BEGUN = "begun";
     private static final String LAST_RESORT = "last-resort";
 
+    /** The verdicts that a job's progress shows. */
+    private static final String SHOWN = "shown";
+
     /** The driver's number and the part's follow it. */
     private static final String RULINGS = "rulings-";
 
@@ -41,10 +47,10 @@ public final class JobNotes {
     private static final int SMALL_ANSWER_BYTES = 8 << 10;
 
     /**
-     * One note, which is filed under {@link #BEGUN}, {@link #LAST_RESORT}, {@link #RULINGS} or the name of a run.
+     * One note, which is filed under {@link #BEGUN}, {@link #LAST_RESORT}, {@link #SHOWN}, {@link #RULINGS} or the name of a run.
      *
      * @param release an answer is used only under these {@link Protocols}. Releases up to 0.6.0 stored their build here.
-     * @param answer packed rulings, a {@link LeaderOrder.Reply}, or null while the job waits for the run
+     * @param answer packed rulings or verdicts, a {@link LeaderOrder.Reply}, or null while the job waits for the run
      */
     record Note(long begunAtAgeMillis, String release, byte @Nullable [] answer) {}
 
@@ -140,7 +146,7 @@ public final class JobNotes {
         return bytes <= SMALL_ANSWER_BYTES || lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES + bytes;
     }
 
-    /** Keeps the parts of a report that are new. Completes once those are durable, and fails if the members' disks have no room. */
+    /** Keeps the parts of a report that are new, and then its verdicts. Completes once those are durable, and fails if the members' disks have no room. */
     public CompletableFuture<Void> keepRulings(Report.VerdictsKnown report) {
         String job = report.driver().job();
         List<CompletableFuture<Void>> writes = new ArrayList<>();
@@ -154,6 +160,15 @@ public final class JobNotes {
                                 : CompletableFuture.failedFuture(new IOException("no room for a job's rulings")));
             }
         }
+        if (writes.stream().noneMatch(CompletableFuture::isCompletedExceptionally)) {
+            writes.add(put(
+                    job,
+                    SHOWN,
+                    new Note(
+                            0,
+                            Protocols.VERSION,
+                            Packed.ofValue(report.verdicts()).bytes())));
+        }
         return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
     }
 
@@ -163,6 +178,21 @@ public final class JobNotes {
                 .flatMap(name -> readAnswer(job, name).stream())
                 .map(Packed::new)
                 .toList();
+    }
+
+    /** Returns the durable verdicts that a job's last driver has reported. */
+    public Optional<VerdictsSoFar> verdicts(String job) {
+        return readAnswer(job, SHOWN).map(bytes -> new Packed(bytes).unpack(VerdictsSoFar.class));
+    }
+
+    /** Returns them with the counterexamples of all its drivers. */
+    Optional<ShownVerdicts> shown(String job) {
+        return verdicts(job)
+                .map(known -> new ShownVerdicts(
+                        known,
+                        shownRulings(job).stream()
+                                .flatMap(part -> part.unpack(VerdictLog.News.class).found().stream())
+                                .toList()));
     }
 
     public boolean hasRulings(String job) {

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.leftover.Leftover;
 import org.reachline.cluster.jobs.CheckpointLedger;
-import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.jobs.Ledgers;
 import org.reachline.cluster.jobs.NodeLedger;
@@ -61,7 +60,6 @@ public final class Leader {
                 environment,
                 ledgers.jobs(),
                 checkpoints,
-                new JobNotes(catalog),
                 meters);
 
         NodeLedger nodes = new NodeLedger(catalog);

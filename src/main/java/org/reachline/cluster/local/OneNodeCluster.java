@@ -18,7 +18,6 @@ import java.util.function.LongSupplier;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobLedger;
-import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.jobs.LedgerEntry;
@@ -83,7 +82,6 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
                 this,
                 new JobLedger(catalog, this, LedgerLimits.DEFAULT),
                 checkpoints,
-                new JobNotes(catalog),
                 new CompositeMeterRegistry());
     }
 

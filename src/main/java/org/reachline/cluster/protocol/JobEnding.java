@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
+import org.reachline.check.ShownVerdicts;
 import org.reachline.check.Status;
 import org.reachline.cluster.JobCost;
 
@@ -43,6 +44,13 @@ public record JobEnding(Status status, Packed verdicts, Packed result) {
                                 .addedTo(result)
                         : result,
                 cost);
+    }
+
+    /** Returns the same ending with what its job has shown, for a result that has no verdict on each requirement. */
+    public JobEnding keeping(ShownVerdicts shown) {
+        return of(
+                shown.keptIn(result.unpack(Result.class)),
+                verdicts.unpack(JobOutline.class).cost());
     }
 
     public int size() {

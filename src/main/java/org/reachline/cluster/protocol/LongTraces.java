@@ -114,6 +114,7 @@ public final class LongTraces {
                         it.model(),
                         it.job(),
                         change.apply(it.counterexample()),
+                        it.verdicts(),
                         it.work(),
                         it.against(),
                         it.constants());
@@ -124,6 +125,7 @@ public final class LongTraces {
                         it.status(),
                         it.error(),
                         it.counterexamples().stream().map(change).toList(),
+                        it.verdicts(),
                         it.against(),
                         it.constants());
             case Result.Pending it -> it;

@@ -70,6 +70,9 @@ final class Drivers {
 
     private static final int TIME_LIMIT_PER_GRACE = 12;
 
+    /** One that has shown verdicts waits out a pause and the time in which lost nodes may return, so that one more driver can word them all. */
+    private static final long GRACE_WITH_VERDICTS_MILLIS = 90_000;
+
     /** The leader holds a job's files until its node has them. With this much on its way, further jobs wait. */
     private static final long MOST_UNDELIVERED_BYTES = 48 << 20;
 
@@ -136,6 +139,7 @@ final class Drivers {
     ScheduledJob add(LedgerEntry entry) {
         JobOwner owner = owners.computeIfAbsent(entry.job().owner(), JobOwner::new);
         ScheduledJob job = new ScheduledJob(entry, owner);
+        notes.verdicts(job.id()).ifPresent(job::recall);
         jobs.put(job.id(), job);
         owner.jobs++;
         owner.undriven.addLast(job);
@@ -252,6 +256,7 @@ final class Drivers {
     }
 
     private void drive(ScheduledJob job, JobSpec spec, WorkerHost host) {
+        job.wasDrivenOverdue |= isOverdue(job);
         assign(job, host, numbering.next());
         JobRecord record = job.entry.job();
         undeliveredBytes += spec.size();
@@ -309,7 +314,10 @@ final class Drivers {
             }
             job.overdueSinceMillis = OptionalLong.of(job.overdueSinceMillis.orElse(nowMillis));
             CheckOptions options = job.entry.job().options();
-            long graceMillis = Math.max(LEAST_GRACE_MILLIS, options.timeLimitMillis() / TIME_LIMIT_PER_GRACE);
+            boolean mayWait = notes.hasRulings(job.id()) && !job.suspicion.endedANode() && !job.wasDrivenOverdue;
+            long graceMillis = Math.max(
+                    mayWait ? GRACE_WITH_VERDICTS_MILLIS : LEAST_GRACE_MILLIS,
+                    options.timeLimitMillis() / TIME_LIMIT_PER_GRACE);
             if (nowMillis - job.overdueSinceMillis.getAsLong() >= graceMillis) {
                 giveUp(job, options.timeLimitError() + " while the job waited for a node");
             }

@@ -18,5 +18,8 @@ public record Lead(
         ClusterEnvironment environment,
         JobLedger jobs,
         CheckpointLedger checkpoints,
-        JobNotes notes,
-        MeterRegistry meters) {}
+        MeterRegistry meters) {
+    public JobNotes notes() {
+        return jobs.notes();
+    }
+}

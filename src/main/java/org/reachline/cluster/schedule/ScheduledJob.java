@@ -71,6 +71,9 @@ final class ScheduledJob {
     /** Since when it has been past its time limit with no node that may drive it. */
     OptionalLong overdueSinceMillis = OptionalLong.empty();
 
+    /** Whether it has been given a driver past its time limit. */
+    boolean wasDrivenOverdue;
+
     /** When its driver last said or was told anything. */
     long activeAtMillis;
 
@@ -187,6 +190,11 @@ final class ScheduledJob {
                 || earlier.cpuMillis() > account.cost().cpuMillis()) {
             account = new JobAccount(earlier);
         }
+    }
+
+    /** Takes what an earlier leader has shown. */
+    void recall(VerdictsSoFar shown) {
+        verdicts = shown;
     }
 
     /** Deciders that are expected to be long start early enough not to end the night alone. See {@code journal/the-night-on-machines.md}. */

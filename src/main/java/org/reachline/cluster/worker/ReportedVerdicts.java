@@ -45,9 +45,11 @@ final class ReportedVerdicts implements VerdictLog {
     }
 
     @Override
-    public void show(VerdictsSoFar known, Decisions news) {
+    public void show(VerdictsSoFar known, News news) {
         List<Packed> rulings =
-                local || (news.rulings().isEmpty() && !news.distrusted()) ? List.of() : List.of(Packed.ofValue(news));
+                local || (news.rulings().rulings().isEmpty() && !news.rulings().distrusted())
+                        ? List.of()
+                        : List.of(Packed.ofValue(news));
         whileDriven.execute(() -> {
             bytes += Packed.sizeOf(rulings);
             if (bytes <= MOST_BYTES) {
@@ -60,7 +62,7 @@ final class ReportedVerdicts implements VerdictLog {
 
     @Override
     public List<Decisions> shownEarlier() {
-        return Lists.transform(earlier, news -> news.unpack(Decisions.class));
+        return Lists.transform(earlier, news -> news.unpack(News.class).rulings());
     }
 
     int inheritedParts() {

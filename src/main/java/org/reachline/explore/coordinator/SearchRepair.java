@@ -1,14 +1,18 @@
 package org.reachline.explore.coordinator;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.ShardMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +62,7 @@ final class SearchRepair {
     void start(Consumer<WaveOrder.Assign> then) {
         Runnable repair = () ->
                 plan.checkpoint().ifPresentOrElse(saved -> restore(saved, then), () -> empty(() -> refire(null, then)));
-        survivors.flush().ifPresentOrElse(flush -> settleAfter(survivors.workers(), flush, repair), repair);
+        survivors.flush().ifPresentOrElse(flush -> settleAfter(survivors.workers(), flush, _ -> repair.run()), repair);
     }
 
     /** Returns for how long it had run when the lost shards were loaded. */
@@ -97,10 +101,18 @@ final class SearchRepair {
         settleAfter(
                 assignment.owners(),
                 new WaveOrder.Refire(restored),
-                () -> settleAfter(
-                        assignment.owners(),
-                        new WaveOrder.Begin(),
-                        () -> end(restored == null ? "nothing" : "the last checkpoint", then)));
+                _ -> settleAfter(assignment.owners(), new WaveOrder.Begin(), status -> {
+                    checkState(restored == null || holdsCheckpoint(status), "a repair's counts do not add up");
+                    end(restored == null ? "nothing" : "the last checkpoint", then);
+                }));
+    }
+
+    /** Each shard holds at least what it held then. Only zones can become fewer, as one takes in others. */
+    private boolean holdsCheckpoint(WaveReport status) {
+        Manifest saved = plan.checkpoint().orElseThrow().manifest();
+        return status.totalStates() >= saved.states()
+                || Stream.of(saved, survivors.asCheckpoint())
+                        .anyMatch(cut -> session.space().under(cut.encoding()).countsZones());
     }
 
     private void end(String source, Consumer<WaveOrder.Assign> then) {
@@ -116,7 +128,7 @@ final class SearchRepair {
         then.accept(assignment);
     }
 
-    private void settleAfter(List<SearchParty> workers, WaveOrder order, Runnable then) {
-        parts.waves().send(workers, order, _ -> poller.settle(_ -> then.run()));
+    private void settleAfter(List<SearchParty> workers, WaveOrder order, Consumer<WaveReport> then) {
+        parts.waves().send(workers, order, _ -> poller.settle(then));
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.failure.NoVerdictException;
 
 /** All that the parties of an attempt send each other. */
@@ -55,8 +56,12 @@ public sealed interface SearchMessage {
                 case NoVerdictException known -> noVerdict(known.reason(), String.valueOf(known.getMessage()));
                 case OutOfMemoryError full ->
                     noVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: " + full.getMessage());
-                case StackOverflowError _ ->
-                    noVerdict(NoVerdictException.Reason.OVER_BUDGET, "too many transitions compete in one step");
+                case StackOverflowError deep -> {
+                    // Another method may well answer, so it counts as a limit.
+                    Defects.note("a search", deep);
+                    yield noVerdict(
+                            NoVerdictException.Reason.OVER_BUDGET, "internal error: a search has overflowed its stack");
+                }
                 case ArithmeticException overflow
                 when String.valueOf(overflow.getMessage()).contains("long overflow") ->
                     noVerdict(NoVerdictException.Reason.STATE_LIMIT, "more states or edges than a search can count");

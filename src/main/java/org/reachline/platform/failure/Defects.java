@@ -32,6 +32,7 @@ public final class Defects {
     /** Whether no limit, disk, link or order to stop explains a failure. */
     public static boolean isOne(Throwable failure) {
         return switch (Completions.unwrap(failure)) {
+            case FormatMismatchException _ -> true;
             case NoVerdictException _,
                     OrdinaryFault _,
                     OutOfMemoryError _,

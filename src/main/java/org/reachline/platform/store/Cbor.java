@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.platform.failure.FormatMismatchException;
 
 /**
  * Turns records into bytes and back, for messages and stored values. A sealed type needs only {@code @JsonTypeInfo}.
@@ -77,7 +78,7 @@ public final class Cbor {
         try {
             return MAPPER.writeValueAsBytes(value);
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw new FormatMismatchException(e);
         }
     }
 
@@ -122,12 +123,12 @@ public final class Cbor {
         return value;
     }
 
-    /** Throws {@link UncheckedIOException} if the bytes are no value of this type, as null is not. */
+    /** Throws {@link FormatMismatchException} if the bytes are no value of this type, as null is not. */
     public static <T> T read(byte[] bytes, Class<T> type) {
         try {
             return present(MAPPER.readValue(bytes, type));
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw new FormatMismatchException(e);
         }
     }
 }

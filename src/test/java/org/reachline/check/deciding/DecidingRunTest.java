@@ -122,6 +122,6 @@ class DecidingRunTest {
     }
 
     private static DecidingRun runOf(Decider decider) {
-        return new DecidingRun(List.of(decider), Store.NONE, new MemoryPool(10_000), MEMBERS);
+        return new DecidingRun(List.of(decider), Store.NONE, () -> new byte[0], new MemoryPool(10_000), MEMBERS);
     }
 }

@@ -1,6 +1,8 @@
 package org.reachline.check.deciding;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.testing.RandomModels;
 
 class ModelBytesTest {
@@ -47,6 +50,17 @@ class ModelBytesTest {
     void aCanonicalTaskIsNoWholeModel() {
         assertThat(ModelBytes.isModel(CanonicalTask.of(RandomModels.task(1)).bytes()))
                 .isFalse();
+    }
+
+    @Test
+    void aBuildWhoseRecordsHaveOtherComponentsRefusesTheBytes() {
+        String text =
+                new String(ModelBytes.of(ModelReader.parse(RandomModels.draft(1).sources())), ISO_8859_1);
+        byte[] swapped = text.replace("source,target", "target,source").getBytes(ISO_8859_1);
+
+        assertThatThrownBy(() -> ModelBytes.read(swapped))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("builds that differ");
     }
 
     private static void assertSurvives(Sources sources) {

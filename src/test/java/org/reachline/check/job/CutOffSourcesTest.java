@@ -141,7 +141,7 @@ class CutOffSourcesTest {
         };
         VerdictLog log = new VerdictLog() {
             @Override
-            public void show(VerdictsSoFar shown, Decisions news) {}
+            public void show(VerdictsSoFar shown, VerdictLog.News news) {}
 
             @Override
             public List<Decisions> shownEarlier() {

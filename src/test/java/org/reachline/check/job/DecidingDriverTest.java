@@ -449,6 +449,50 @@ class DecidingDriverTest {
     }
 
     @Test
+    void aCancelledJobKeepsWhatItHasShown() {
+        try (LocalChecker checker = checker(passingTheInvariant(), LATE_RUN, ENDLESS)) {
+            Job job = checker.check("model", () -> parse(LATE), VERDICTS_ONLY);
+            while (Stream.ofNullable(job.progress().verdicts())
+                    .allMatch(known -> known.failed() == 0 || known.passed() == 0)) {
+                LockSupport.parkNanos(10_000_000);
+            }
+
+            job.cancel();
+
+            Result result = job.result().join();
+            assertThat(Findings.of(result)).extracting(Finding::name).containsExactly("press.back in Day");
+            assertThat(Json.read(Json.write(result).getBytes(UTF_8), Result.class))
+                    .isEqualTo(result);
+            assertThat(TextReport.of(result, () -> Models.parse(LATE)))
+                    .contains("cancelled", "FAILS: press.back in Day", "Holds: press.single", "press.open");
+        }
+    }
+
+    @Test
+    void aContradictionRetiresTheStoredProofsOfOtherModels() {
+        byte[] key = {1};
+        List<Boolean> reused = new CopyOnWriteArrayList<>();
+        Decider proving = (_, resources) -> {
+            reused.add(resources.store().get(key).isPresent());
+            assertThat(resources.store().put(key, key)).isTrue();
+        };
+        var _ = check(SOUND, VERDICTS_ONLY, proving, ALL_BUT_PROPERTIES, BOUND);
+        var _ = check(LATE, VERDICTS_ONLY, proving, BOUND, LATE_RUN);
+        assertThat(Defects.drain()).isNotEmpty();
+
+        var _ = check(SOUND, VERDICTS_ONLY, proving, ALL_BUT_PROPERTIES, BOUND);
+
+        assertThat(reused).containsExactly(false, true, false);
+    }
+
+    @Test
+    void theResultSaysWhyTheProofsHaveFailed() {
+        Result.Decided result = (Result.Decided) check(SOUND, TOO_FEW_STATES, boundWithMemory(Long.MAX_VALUE / 2));
+
+        assertThat(result.undecided()).allMatch(open -> open.message().contains("the proofs have failed"));
+    }
+
+    @Test
     void aLoneModelsDecidersGetAllIdleCores() {
         Decider waitingForCores = (_, resources) -> {
             while (resources.cores().getAsInt() < 2) {

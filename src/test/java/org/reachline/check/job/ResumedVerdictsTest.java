@@ -45,8 +45,8 @@ class ResumedVerdictsTest {
     private final List<Decisions> logged = new CopyOnWriteArrayList<>();
     private final VerdictLog log = new VerdictLog() {
         @Override
-        public void show(VerdictsSoFar known, Decisions news) {
-            logged.add(Cbor.read(Cbor.write(news), Decisions.class));
+        public void show(VerdictsSoFar known, VerdictLog.News news) {
+            logged.add(Cbor.read(Cbor.write(news.rulings()), Decisions.class));
         }
 
         @Override
@@ -98,6 +98,14 @@ class ResumedVerdictsTest {
         job.begin(DecidingDriverTest.runner(Store.NONE, new ScriptedRunner(1), ENDLESS), busy);
 
         assertThat(job.result().join().status()).isEqualTo(Status.DECIDED);
+    }
+
+    @Test
+    void rulingsOnTheQuestionsOfAnotherBuildAreIgnored() {
+        showInTurn(SOUND.replace("invariant single", "invariant other"), ALL_BUT_PROPERTIES, BOUND);
+
+        assertThat(resume(SOUND, VERDICTS_ONLY.within(1_000)).undecidedNames())
+                .contains("Day.press.single", "press.back in Day");
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.reachline.check.VerdictLog;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskSpec;
@@ -165,7 +166,10 @@ class DecidingTasksTest {
                         () -> driver.verdictLog()
                                 .show(
                                         new VerdictsSoFar(0, 1, 9, List.of(), List.of("takt")),
-                                        new Decisions(Map.of(), List.of(), Map.of(), Map.of(), 9, false, null)));
+                                        new VerdictLog.News(
+                                                new Decisions(
+                                                        0, Map.of(), List.of(), Map.of(), Map.of(), 9, false, null),
+                                                List.of())));
             }
         }
         cluster.finish(HOUR_MILLIS);

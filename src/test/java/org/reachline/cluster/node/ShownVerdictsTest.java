@@ -9,6 +9,9 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
 import org.reachline.check.VerdictLog;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.decide.Decisions;
@@ -18,10 +21,18 @@ import org.reachline.model.task.VerdictsSoFar;
 
 /** A job's next driver is given the rulings behind every verdict that a client has seen. All times are simulated. */
 class ShownVerdictsTest {
+    private static final Counterexample FOUND = new Counterexample(
+            Counterexample.Kind.INVARIANT,
+            "low",
+            null,
+            "Farm",
+            List.of(new Counterexample.Entry(3, List.of("fill"), null)),
+            null);
+
     private final Simulation cluster = Simulation.settled(5);
     private final SimulatedClient client =
             cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 600)));
-    private final SimulatedNode first = awaitDriver();
+    private final SimulatedNode first = awaitDriver(cluster);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -36,7 +47,7 @@ class ShownVerdictsTest {
         first.lastDriver = null;
         lost.forEach(SimulatedNode::restart);
 
-        assertThat(inheritedBy(awaitDriver())).containsExactlyInAnyOrder(0, 1);
+        assertThat(inheritedBy(awaitDriver(cluster))).containsExactlyInAnyOrder(0, 1);
     }
 
     @Test
@@ -48,7 +59,7 @@ class ShownVerdictsTest {
         first.crash();
         first.lastDriver = null;
 
-        assertThat(inheritedBy(awaitDriver())).hasSizeGreaterThanOrEqualTo(client.mostPassesShown);
+        assertThat(inheritedBy(awaitDriver(cluster))).hasSizeGreaterThanOrEqualTo(client.mostPassesShown);
     }
 
     @Test
@@ -63,14 +74,14 @@ class ShownVerdictsTest {
         first.kill();
         first.lastDriver = null;
 
-        assertThat(inheritedBy(awaitDriver())).containsExactlyInAnyOrder(0, 1);
+        assertThat(inheritedBy(awaitDriver(cluster))).containsExactlyInAnyOrder(0, 1);
     }
 
     @Test
     void aNewLeaderDoesNotGoBackToADriverThatLacksTheVerdictsOfItsSuccessor() {
         first.pause(30_000);
         first.lastDriver = null;
-        SimulatedNode second = awaitDriver();
+        SimulatedNode second = awaitDriver(cluster);
         showPass(second, 0, 1);
         cluster.time.pass(1_000);
         cluster.members.forEach(member -> cluster.node(member).crash());
@@ -79,7 +90,7 @@ class ShownVerdictsTest {
         cluster.time.pass(30_000);
         cluster.members.forEach(member -> cluster.node(member).restart());
 
-        assertThat(inheritedBy(awaitDriver())).containsExactly(0);
+        assertThat(inheritedBy(awaitDriver(cluster))).containsExactly(0);
     }
 
     @Test
@@ -87,7 +98,7 @@ class ShownVerdictsTest {
         Engine.TaskRequests firstDriver = first.lastDriver;
         first.pause(30_000);
         first.lastDriver = null;
-        SimulatedNode second = awaitDriver();
+        SimulatedNode second = awaitDriver(cluster);
         second.pause(70_000);
         cluster.members.forEach(member -> cluster.node(member).crash());
         cluster.time.pass(30_000);
@@ -105,7 +116,7 @@ class ShownVerdictsTest {
         cluster.members.forEach(member -> cluster.node(member).restart());
         cluster.time.pass(20_000);
 
-        assertThat(inheritedBy(drivers().getFirst())).containsExactly(0);
+        assertThat(inheritedBy(drivers(cluster).getFirst())).containsExactly(0);
     }
 
     @Test
@@ -115,7 +126,7 @@ class ShownVerdictsTest {
         cluster.time.pass(1_000);
         first.kill();
         first.lastDriver = null;
-        SimulatedNode second = awaitDriver();
+        SimulatedNode second = awaitDriver(cluster);
         showPass(second, 1, 1);
         cluster.time.pass(1_000);
         second.lastDriver = null;
@@ -123,7 +134,7 @@ class ShownVerdictsTest {
         leader().crash();
         cluster.time.pass(30_000);
 
-        assertThat(drivers()).as("the nodes with a new driver").isEmpty();
+        assertThat(drivers(cluster)).as("the nodes with a new driver").isEmpty();
     }
 
     @ParameterizedTest
@@ -143,7 +154,7 @@ class ShownVerdictsTest {
         first.lastDriver = null;
         SimulatedClient limited =
                 cluster.submit("bob", CheckOptions.DEFAULT.within(20_000), List.of(SimulatedTask.composition(1, 600)));
-        SimulatedNode driver = awaitDriver();
+        SimulatedNode driver = awaitDriver(cluster);
         showPass(driver, 0, 1);
         cluster.time.pass(1_000);
         cluster.nodes.stream().filter(node -> !node.equals(driver)).forEach(SimulatedNode::drain);
@@ -154,6 +165,58 @@ class ShownVerdictsTest {
         driver.restart();
 
         assertThat(cluster.time.runUntil(limited::done, 30_000)).isTrue();
+    }
+
+    @Test
+    void aJobThatHasShownVerdictsGetsOneMoreDriverThoughTwoWereKilled() {
+        Simulation members = Simulation.settled(3);
+        members.node(members.catalog.leader()).drain();
+        members.time.pass(1_000);
+        SimulatedClient limited =
+                members.submit("bob", CheckOptions.DEFAULT.within(10_000), List.of(SimulatedTask.composition(1, 600)));
+        SimulatedNode one = awaitDriver(members);
+        showPass(one, 0, 1);
+        members.time.pass(1_000);
+        one.kill();
+        one.lastDriver = null;
+        SimulatedNode other = awaitDriver(members);
+        one.restart();
+        members.time.pass(2_000);
+        other.kill();
+        other.lastDriver = null;
+
+        assertThat(inheritedBy(awaitDriver(members))).containsExactly(0);
+        assertThat(members.time.runUntil(limited::done, 30_000)).isTrue();
+    }
+
+    @Test
+    void aCancelledJobKeepsWhatItsDriversHaveShownUnderAnyLeader() {
+        showPass(first, 0, 1);
+        showPass(first, 1, 1);
+        cluster.time.pass(1_000);
+        cluster.nodes.forEach(SimulatedNode::crash);
+        cluster.nodes.forEach(SimulatedNode::restart);
+
+        client.cancelling = true;
+
+        assertThat(cluster.time.runUntil(client::done, 60_000)).isTrue();
+        assertThat(client.result()).isInstanceOfSatisfying(Result.Unanswered.class, result -> {
+            assertThat(result.status()).isEqualTo(Status.CANCELLED);
+            assertThat(result.verdicts().passed()).isEqualTo(2);
+            assertThat(result.counterexamples()).containsExactly(FOUND);
+        });
+    }
+
+    @Test
+    void aNewLeaderShowsTheVerdictsBeforeAnyDriverHasToldItOfThem() {
+        showPass(first, 0, 1);
+        cluster.time.pass(1_000);
+        cluster.nodes.forEach(SimulatedNode::crash);
+        client.mostPassesShown = 0;
+        cluster.nodes.forEach(SimulatedNode::restart);
+        cluster.time.pass(20_000);
+
+        assertThat(client.mostPassesShown).isEqualTo(1);
     }
 
     @Test
@@ -175,7 +238,9 @@ class ShownVerdictsTest {
         logOf(driver)
                 .show(
                         new VerdictsSoFar(question + 1, 0, 9, List.of(), List.of()),
-                        new Decisions(Map.of(question, pass), List.of(), Map.of(), Map.of(), 9, false, null));
+                        new VerdictLog.News(
+                                new Decisions(0, Map.of(question, pass), List.of(), Map.of(), Map.of(), 9, false, null),
+                                List.of(FOUND)));
     }
 
     private static List<Integer> inheritedBy(SimulatedNode driver) {
@@ -188,14 +253,14 @@ class ShownVerdictsTest {
         return driver.lastDriver.verdictLog();
     }
 
-    private SimulatedNode awaitDriver() {
-        assertThat(cluster.time.runUntil(() -> !drivers().isEmpty(), 60_000))
+    private static SimulatedNode awaitDriver(Simulation cluster) {
+        assertThat(cluster.time.runUntil(() -> !drivers(cluster).isEmpty(), 60_000))
                 .as("the job gets a driver")
                 .isTrue();
-        return drivers().getFirst();
+        return drivers(cluster).getFirst();
     }
 
-    private List<SimulatedNode> drivers() {
+    private static List<SimulatedNode> drivers(Simulation cluster) {
         return cluster.nodes.stream().filter(node -> node.lastDriver != null).toList();
     }
 

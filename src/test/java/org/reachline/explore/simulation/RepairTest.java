@@ -3,6 +3,7 @@ package org.reachline.explore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
+import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
+import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.StateSpace;
@@ -36,6 +38,7 @@ import org.reachline.explore.untimed.PackedSpace;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.platform.transport.Peer;
@@ -350,6 +353,36 @@ class RepairTest {
         assertThat(reached)
                 .contains(
                         Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT, Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE);
+    }
+
+    @Test
+    void aRepairThatLoadsTooFewStatesIsNoticed() {
+        Search search = new Search(Kind.SETS, 0, Duration.ofSeconds(1));
+        search.runToPart(0.6);
+        search.runToNextCommit();
+        search.world.space = new SmallSpace(
+                forgetful(StateSpace.class, search.world.space.real()), 1, 0, false, (_, _) -> Optional.empty());
+        search.lose();
+        search.goOn();
+        search.runUntil(() -> false);
+
+        assertThat(search.attempt.outcome())
+                .failsWithin(Duration.ZERO)
+                .withThrowableThat()
+                .withMessageContaining("do not add up");
+        var _ = Defects.drain();
+    }
+
+    /** Returns a space whose shards take nothing from a checkpoint in a repair, or such shards. */
+    private static <T> T forgetful(Class<T> type, T real) {
+        return Reflection.newProxy(type, (_, method, arguments) -> {
+            Object result = method.getName().equals("restoreLost") ? null : method.invoke(real, arguments);
+            return switch (result) {
+                case MemoryShards shards -> forgetful(MemoryShards.class, shards);
+                case StateSpace space -> forgetful(StateSpace.class, space);
+                case null, default -> result;
+            };
+        });
     }
 
     /** The survivors have gained states since the checkpoint, with odd seeds by a move too. Each further loss comes in mid-rollback, or before or after the next checkpoint. */

@@ -1,5 +1,6 @@
 package org.reachline.decide;
 
+import java.util.Objects;
 import org.reachline.model.Formula;
 import org.reachline.model.language.text.RequiredEvent;
 import org.reachline.model.language.text.UnkeptInstance;
@@ -40,6 +41,12 @@ public sealed interface Question {
         public int configuration() {
             return loss.change().source();
         }
+
+        /** A switch's guard may be far too large to hash. */
+        @Override
+        public int hashCode() {
+            return Objects.hash(loss.change().name(), configuration());
+        }
     }
 
     /** No run enters the configuration. {@link Board#sawEntered} refutes it, which is the usual answer and no finding. */
@@ -63,6 +70,11 @@ public sealed interface Question {
         @Override
         public int configuration() {
             return instance.change().source();
+        }
+
+        @Override
+        public int hashCode() {
+            return Objects.hash(instance.change().name(), configuration(), instance.firstPlace());
         }
     }
 

@@ -1,7 +1,5 @@
 package org.reachline.check.job;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import java.math.BigInteger;
@@ -123,11 +121,11 @@ final class CompleteResult {
     }
 
     private String whyOpen(UndecidedProperty doubt) {
-        return requireNonNull(count.doubts().getOrDefault(doubt, count.whyClaimsAreOpen()));
+        return count.doubts().getOrDefault(doubt, count.whyClaimsAreOpen());
     }
 
     private String whyOpen(Property property) {
-        return requireNonNull(count.whyClaimsAreOpen()) + "; "
+        return count.whyClaimsAreOpen() + "; "
                 + (property.configuration() == null
                                 && Allowance.named(property.name()).isEmpty()
                         ? "remove the property"

@@ -2,6 +2,7 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -238,7 +239,8 @@ final class Conclusion {
                 .filter(index -> OwnProperties.isJudged(parsed.properties().get(index), entered))
                 .forEach(index -> rulings.add(index, own.get(index)));
         rulings.addGoals(properties, evidence.found().keySet(), goal -> !isInDoubt(goal, remaining.keySet()));
-        Set<UnkeptInstance> lost = Set.copyOf(notKept);
+        Set<UnkeptInstance> lost = Sets.newIdentityHashSet();
+        lost.addAll(notKept);
         for (Question question : questions.all()) {
             if (question instanceof Question.NothingToKeep keep) {
                 rulings.add(question, !lost.contains(keep.instance()));
@@ -259,7 +261,9 @@ final class Conclusion {
                 cycles,
                 notKept,
                 remaining,
-                agenda.whyClaimsAreUndecided().or(exchanged::whyUnanswered).orElse(null));
+                agenda.whyClaimsAreUndecided()
+                        .or(exchanged::whyUnanswered)
+                        .orElse("the count has ended before it was judged"));
     }
 
     private static boolean isInDoubt(Goal goal, Set<UndecidedProperty> remaining) {

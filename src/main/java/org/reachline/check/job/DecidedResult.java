@@ -1,8 +1,10 @@
 package org.reachline.check.job;
 
+import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Reuse;
 import org.reachline.check.Source;
 import org.reachline.decide.Board;
+import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
@@ -48,11 +51,28 @@ final class DecidedResult {
         model = board.questions().model();
     }
 
-    /** Whether a count could decide anything that the model needs to pass. */
+    /** Whether a count could decide anything that the model needs to pass, or give a finding its trace. */
     boolean leavesQuestionsOpen() {
         boolean deniesNone = board.questions().parsed().findingRules().denied().isEmpty();
         return new OpenRequirements(board, deniesNone ? KnownWarnings.NONE : warnings(), counted.fairPathSites())
-                .awaitsCount();
+                        .awaitsCount()
+                || lacksTraceOfACount();
+    }
+
+    /** An earlier driver or check has passed on the verdicts of its count, but not the traces. A focused count may lack some too. */
+    private boolean lacksTraceOfACount() {
+        ModelQuestions questions = board.questions();
+        Supplier<BuiltInProperties> builtIn = Suppliers.memoize(() -> new BuiltInProperties(questions.parsed()));
+        return questions.all().stream()
+                .filter(question -> board.failure(question)
+                        .filter(failure ->
+                                failure.traceLeftOut() && failure.foundBy().equals(CountRulings.HOW))
+                        .isPresent())
+                .filter(new QuestionNames(questions)::hasCounterexample)
+                .anyMatch(question -> builtIn.get()
+                        .goalOf(question)
+                        .filter(counted.found()::containsKey)
+                        .isEmpty());
     }
 
     /** They take a large line a tenth of a second. */

@@ -281,6 +281,7 @@ final class DecidingDriver implements Job {
             if (part.metNoLimit() && !outOfTime && decided().leavesQuestionsOpen()) {
                 // A denied warning may be open, for one. A whole check finds the states stored.
                 focused = part;
+                deciders.show();
                 counted = null;
                 count = null;
                 startCount(!deciders.haveEnded() || runningOutOfPatience);

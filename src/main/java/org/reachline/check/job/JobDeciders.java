@@ -232,7 +232,8 @@ final class JobDeciders {
         }
     }
 
-    private void show() {
+    /** Has the job's progress show what its board holds. */
+    void show() {
         VerdictsSoFar known = new QuestionNames(board.get().questions()).summaryOf(board.get());
         if (!known.equals(shown)) {
             shown = known;

@@ -67,6 +67,12 @@ record QuestionNames(ModelQuestions questions) {
                 });
     }
 
+    /** Whether its failure is a finding with a trace, which a denied warning is not. */
+    boolean hasCounterexample(Question question) {
+        return questions.isFindingIfFailed(question)
+                && builtIn(question).filter(Allowance::isWarning).isEmpty();
+    }
+
     VerdictsSoFar summaryOf(Board board) {
         Set<String> holding = new LinkedHashSet<>();
         Set<String> notHolding = new HashSet<>();

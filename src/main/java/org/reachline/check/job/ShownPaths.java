@@ -11,25 +11,19 @@ import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Model;
-import org.reachline.model.language.text.Allowance;
 import org.reachline.model.task.Verdict;
 
 /** Words the failures that one driver shows, for a result that is given without its board. All its traces share one room. Not thread-safe. */
 final class ShownPaths {
     private TraceRoom room = new TraceRoom();
 
-    /** Leaves out the denied warnings, which have no counterexample in any result. */
     List<Counterexample> of(ModelQuestions questions, Decisions news) {
         Model model = questions.model();
         TraceRoom own = room;
         List<Supplier<Counterexample>> paths = new ArrayList<>();
         news.rulings().forEach((index, ruling) -> {
             Question question = questions.all().get(index);
-            if (ruling instanceof Ruling.Failed failure
-                    && questions.isFindingIfFailed(question)
-                    && QuestionNames.builtIn(question)
-                            .filter(Allowance::isWarning)
-                            .isEmpty()) {
+            if (ruling instanceof Ruling.Failed failure && new QuestionNames(questions).hasCounterexample(question)) {
                 Trace trace = Trace.of(failure, model);
                 own.ask(trace);
                 paths.add(() -> named(questions, question, failure, own.holds(trace) ? trace : null));

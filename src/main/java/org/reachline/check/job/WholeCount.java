@@ -2,7 +2,6 @@ package org.reachline.check.job;
 
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.reachline.check.Reuse;
 import org.reachline.model.language.text.UnkeptInstance;
 import org.reachline.model.task.Share;
@@ -13,7 +12,7 @@ import org.reachline.semantics.warning.CycleSample;
  *
  * @param shares one for each of the model's configurations, as in {@code reuse}
  * @param doubts where a built-in property or a denied kind of warning is open, with the cause
- * @param whyClaimsAreOpen is null if the count has judged all properties
+ * @param whyClaimsAreOpen is the cause for all else that is open
  */
 record WholeCount(
         List<Share> shares,
@@ -23,4 +22,4 @@ record WholeCount(
         CycleSample cycles,
         List<UnkeptInstance> notKept,
         Map<UndecidedProperty, String> doubts,
-        @Nullable String whyClaimsAreOpen) {}
+        String whyClaimsAreOpen) {}

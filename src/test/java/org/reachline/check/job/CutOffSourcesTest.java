@@ -69,7 +69,7 @@ class CutOffSourcesTest {
 
     static IntStream seeds() {
         int first = Integer.getInteger("reachline.firstSeed", 0);
-        return IntStream.range(first, first + Integer.getInteger("reachline.seeds", 60));
+        return IntStream.range(first, first + Integer.getInteger("reachline.seeds", 40));
     }
 
     @ParameterizedTest

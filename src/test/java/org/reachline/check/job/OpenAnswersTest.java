@@ -94,13 +94,27 @@ class OpenAnswersTest {
         assertThat(parsed.findingRules().leftOut().requirements()).contains("vacuous_property press.dries");
     }
 
+    @Test
+    void aCountFollowsForTheTraceThatAnEarlierOneHasNotPassedOn() {
+        Board board = boardOf(PRESS.replace("RAIN", "1"));
+        board.counted(new Question.NoDeadlock(1), Ruling.Failed.withoutTrace(CountRulings.HOW, null));
+        board.sawTrigger(1);
+        board.open().forEach(question -> board.pass(question, new Ruling.Passed("by hand")));
+
+        assertThat(decided(board).undecided()).isEmpty();
+        assertThat(resultOf(board).leavesQuestionsOpen()).isTrue();
+    }
+
     private static Board boardOf(String text) {
         return new Board(new ModelQuestions(DecidingDriverTest.parse(text)));
     }
 
     private static Result.Decided decided(Board board) {
-        return new DecidedResult(label(), board, CountEvidence.ofGoals(Map.of()), Map.of(), false, 0)
-                .result("open", null);
+        return resultOf(board).result("open", null);
+    }
+
+    private static DecidedResult resultOf(Board board) {
+        return new DecidedResult(label(), board, CountEvidence.ofGoals(Map.of()), Map.of(), false, 0);
     }
 
     private static JobLabel label() {

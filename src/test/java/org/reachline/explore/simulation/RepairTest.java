@@ -358,10 +358,10 @@ class RepairTest {
     @Test
     void aRepairThatLoadsTooFewStatesIsNoticed() {
         Search search = new Search(Kind.SETS, 0, Duration.ofSeconds(1));
-        search.runToPart(0.6);
-        search.runToNextCommit();
         search.world.space = new SmallSpace(
                 forgetful(StateSpace.class, search.world.space.real()), 1, 0, false, (_, _) -> Optional.empty());
+        search.runToPart(0.6);
+        search.runToNextCommit();
         search.lose();
         search.goOn();
         search.runUntil(() -> false);

@@ -354,8 +354,12 @@ public sealed interface Result {
             this(model, job, counterexample, null, work, null, Map.of());
         }
 
-        @Override
-        public Stopped labelled(
+        public Stopped showing(Counterexample found, @Nullable VerdictsSoFar shown) {
+ return new Stopped(model, job, found, shown, work, against, constants);
+ }
+
+ @Override
+ public Stopped labelled(
                 UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
             return new Stopped(model, job, counterexample, verdicts, change.apply(work), comparison, values);
         }
@@ -439,8 +443,12 @@ public sealed interface Result {
             return new Unanswered(model, job, Status.CANCELLED, "the job was cancelled");
         }
 
-        @Override
-        public Unanswered labelled(
+        public Unanswered showing(List<Counterexample> found, @Nullable VerdictsSoFar shown) {
+ return new Unanswered(model, job, status, error, found, shown, against, constants);
+ }
+
+ @Override
+ public Unanswered labelled(
                 UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
             return new Unanswered(model, job, status, error, counterexamples, verdicts, comparison, values);
         }

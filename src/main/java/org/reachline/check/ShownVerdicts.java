@@ -18,25 +18,8 @@ public record ShownVerdicts(VerdictsSoFar known, List<Counterexample> found) {
     /** Adds them to a result that has no verdict on each requirement. Any other has them already. */
     public Result keptIn(Result result) {
         return switch (result) {
-            case Result.Unanswered it ->
-                new Result.Unanswered(
-                        it.model(),
-                        it.job(),
-                        it.status(),
-                        it.error(),
-                        shortestOfEach(Iterables.concat(it.counterexamples(), found)),
-                        requireNonNullElse(it.verdicts(), known),
-                        it.against(),
-                        it.constants());
-            case Result.Stopped it ->
-                new Result.Stopped(
-                        it.model(),
-                        it.job(),
-                        it.counterexample(),
-                        requireNonNullElse(it.verdicts(), known),
-                        it.work(),
-                        it.against(),
-                        it.constants());
+            case Result.Unanswered it -> it.showing(shortestOfEach(Iterables.concat(it.counterexamples(), found)), requireNonNullElse(it.verdicts(), known));
+            case Result.Stopped it -> it.showing(it.counterexample(), requireNonNullElse(it.verdicts(), known));
             case Result.Judged _, Result.Pending _ -> result;
         };
     }

@@ -73,7 +73,8 @@ final class FairPathSites {
         if (failure.isEmpty()) {
             return IntStream.empty();
         }
-        Set<@Nullable String> known = new HashSet<>(Lists.transform(sites, PropertyResult::configuration));
+        Set<@Nullable String> known = new HashSet<>();
+ sites.forEach(site -> known.add(site.configuration()));
         for (int index = 0; index < questions.properties().size(); index++) {
             Property local = questions.properties().get(index);
             if (local.name().equals(NAME)

@@ -109,25 +109,8 @@ public final class LongTraces {
                                         .map(change)
                                         .toList()))
                                 .toList());
-            case Result.Stopped it ->
-                new Result.Stopped(
-                        it.model(),
-                        it.job(),
-                        change.apply(it.counterexample()),
-                        it.verdicts(),
-                        it.work(),
-                        it.against(),
-                        it.constants());
-            case Result.Unanswered it ->
-                new Result.Unanswered(
-                        it.model(),
-                        it.job(),
-                        it.status(),
-                        it.error(),
-                        it.counterexamples().stream().map(change).toList(),
-                        it.verdicts(),
-                        it.against(),
-                        it.constants());
+            case Result.Stopped it -> it.showing(change.apply(it.counterexample()), it.verdicts());
+            case Result.Unanswered it -> it.showing(it.counterexamples().stream().map(change).toList(), it.verdicts());
             case Result.Pending it -> it;
         };
     }

@@ -1,0 +1,11 @@
+# A job that was cancelled or had failed lost all that it had shown
+
+Cases `gates-N41-cancel-loses-shown-passes` and `record-two-kills-fail-limited-job`. Found by the testers `gates` and `record`, both models. The project knew of the first, and of the gap in the progress after a change of leader.
+
+- **Showed:** A cancel erased 40 failures. Two killed nodes made a job with a time limit fail without its finding.
+- **Cause:** Such results had no place for verdicts, and the leader, which writes some of them, cannot read rulings without the model. It also gave up an overdue job 1.5 s into a wait of 30 s.
+- **Fix:** A driver reports each finding in words too, and the leader keeps the progress's verdicts in a note. `JobLedger.end` adds both to any result without a verdict on each requirement, and `LocalJob` does so
+  for a local check, also after a full heap. A new leader shows the note at once. An overdue job that has shown verdicts waits up to 90 s for one more driver, unless a node is known to have broken down under it.
+- **Test:** `ShownVerdictsTest.aCancelledJobKeeps…`, `.aNewLeaderShows…` and `.aJobThatHasShownVerdictsGetsOneMoreDriver…`; `DecidingDriverTest.aCancelledJobKeepsWhatItHasShown`.
+- **Cost:** One more small write for each change of a job's verdicts. Traces count twice against a job's 2 MiB. The messages between leader and workers change.
+- **Left:** After an upgrade that changes the protocols, a running job finds its verdicts anew. A job's cost can still be understated after the loss of its driver together with the leader.

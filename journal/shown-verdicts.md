@@ -40,4 +40,4 @@ The second reader ran seven more revisions on four nodes, under limits of 10 to 
 
 ## What is left
 
-A job that ends as `failed`, `cancelled` or `stopped` has [since](bugs/results-ending-loses-shown-verdicts.md) kept what it has shown. Rulings are not carried across an upgrade that changes the protocols.
+A job that ends as `failed`, `cancelled` or `stopped` has [since](bugs/results-ending-loses-shown-verdicts.md) kept what it has shown. Rulings are not carried across an upgrade that mends a rule.

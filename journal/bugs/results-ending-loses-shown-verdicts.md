@@ -8,4 +8,6 @@ Cases `gates-N41-cancel-loses-shown-passes` and `record-two-kills-fail-limited-j
   for a local check, also after a full heap. A new leader shows the note at once. An overdue job that has shown verdicts waits up to 90 s for one more driver, unless a node is known to have broken down under it.
 - **Test:** `ShownVerdictsTest.aCancelledJobKeeps…`, `.aNewLeaderShows…` and `.aJobThatHasShownVerdictsGetsOneMoreDriver…`; `DecidingDriverTest.aCancelledJobKeepsWhatItHasShown`.
 - **Cost:** One more small write for each change of a job's verdicts. Traces count twice against a job's 2 MiB. The messages between leader and workers change.
-- **Left:** After an upgrade that changes the protocols, a running job finds its verdicts anew. A job's cost can still be understated after the loss of its driver together with the leader.
+
+Two smaller gaps went with it. The verdicts' notes now have a version of their own, so only an upgrade that mends a rule drops them (`ShownVerdictsTest.verdictsOutlast…`).
+And the leader notes a job's cost whenever that has grown by 30 s and a tenth, so that no more is forgotten when its driver is lost too (`JobAccountingTest.theCostOutlastsAPowerCut`).

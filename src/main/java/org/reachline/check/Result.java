@@ -355,11 +355,11 @@ public sealed interface Result {
         }
 
         public Stopped showing(Counterexample found, @Nullable VerdictsSoFar shown) {
- return new Stopped(model, job, found, shown, work, against, constants);
- }
+            return new Stopped(model, job, found, shown, work, against, constants);
+        }
 
- @Override
- public Stopped labelled(
+        @Override
+        public Stopped labelled(
                 UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
             return new Stopped(model, job, counterexample, verdicts, change.apply(work), comparison, values);
         }
@@ -444,11 +444,11 @@ public sealed interface Result {
         }
 
         public Unanswered showing(List<Counterexample> found, @Nullable VerdictsSoFar shown) {
- return new Unanswered(model, job, status, error, found, shown, against, constants);
- }
+            return new Unanswered(model, job, status, error, found, shown, against, constants);
+        }
 
- @Override
- public Unanswered labelled(
+        @Override
+        public Unanswered labelled(
                 UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
             return new Unanswered(model, job, status, error, counterexamples, verdicts, comparison, values);
         }

@@ -18,7 +18,10 @@ public record ShownVerdicts(VerdictsSoFar known, List<Counterexample> found) {
     /** Adds them to a result that has no verdict on each requirement. Any other has them already. */
     public Result keptIn(Result result) {
         return switch (result) {
-            case Result.Unanswered it -> it.showing(shortestOfEach(Iterables.concat(it.counterexamples(), found)), requireNonNullElse(it.verdicts(), known));
+            case Result.Unanswered it ->
+                it.showing(
+                        shortestOfEach(Iterables.concat(it.counterexamples(), found)),
+                        requireNonNullElse(it.verdicts(), known));
             case Result.Stopped it -> it.showing(it.counterexample(), requireNonNullElse(it.verdicts(), known));
             case Result.Judged _, Result.Pending _ -> result;
         };

@@ -1,7 +1,6 @@
 package org.reachline.check.job;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,7 +73,7 @@ final class FairPathSites {
             return IntStream.empty();
         }
         Set<@Nullable String> known = new HashSet<>();
- sites.forEach(site -> known.add(site.configuration()));
+        sites.forEach(site -> known.add(site.configuration()));
         for (int index = 0; index < questions.properties().size(); index++) {
             Property local = questions.properties().get(index);
             if (local.name().equals(NAME)

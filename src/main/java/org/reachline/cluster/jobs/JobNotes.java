@@ -18,16 +18,19 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.check.ShownVerdicts;
 import org.reachline.check.VerdictLog;
+import org.reachline.cluster.JobCost;
 import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.Protocols;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.model.task.JudgingRules;
 import org.reachline.model.task.VerdictsSoFar;
+import org.reachline.platform.failure.OptionalWork;
 import org.reachline.platform.store.Cbor;
 
 /**
- * What a later leader should know of the unfinished jobs: when each began, whose checkpoints it waits for, the answers
+ * What a later leader should know of the unfinished jobs: when each began, what it has cost, whose checkpoints it waits for, the answers
  * that it could not find in the store, and the rulings behind the verdicts that it has shown. One thread uses it.
  *
  * <p>Writes apply in order. Only a verdict waits for one, and any other note that is lost costs only time.
@@ -40,17 +43,23 @@ public final class JobNotes {
     /** The verdicts that a job's progress shows. */
     private static final String SHOWN = "shown";
 
+    private static final String COST = "cost";
+
     /** The driver's number and the part's follow it. */
     private static final String RULINGS = "rulings-";
+
+    /** Verdicts outlast an upgrade that changes only the messages. Raise the first number when they or their rulings change their form. */
+    private static final String VERDICTS_VERSION =
+            "verdicts 1.%d.%d".formatted(JudgingRules.CURRENT.engines(), JudgingRules.CURRENT.pnmlReader());
 
     /** An answer up to this size takes no more room than a few checkpoints' entries, and like them may use the disks' reserve. */
     private static final int SMALL_ANSWER_BYTES = 8 << 10;
 
     /**
-     * One note, which is filed under {@link #BEGUN}, {@link #LAST_RESORT}, {@link #SHOWN}, {@link #RULINGS} or the name of a run.
+     * One note, which is filed under {@link #BEGUN}, {@link #LAST_RESORT}, {@link #SHOWN}, {@link #COST}, {@link #RULINGS} or the name of a run.
      *
-     * @param release an answer is used only under these {@link Protocols}. Releases up to 0.6.0 stored their build here.
-     * @param answer packed rulings or verdicts, a {@link LeaderOrder.Reply}, or null while the job waits for the run
+     * @param release an answer is used only under these {@link Protocols}, and verdicts under this {@link #VERDICTS_VERSION}. Releases up to 0.6.0 stored their build here.
+     * @param answer packed rulings or verdicts, a cost, a {@link LeaderOrder.Reply}, or null while the job waits for the run
      */
     record Note(long begunAtAgeMillis, String release, byte @Nullable [] answer) {}
 
@@ -99,6 +108,14 @@ public final class JobNotes {
     public boolean spendLastResort(String job) {
         putIfAbsent(job, LAST_RESORT, 0);
         return !spentEarlier.contains(job);
+    }
+
+    public void keepCost(String job, JobCost cost) {
+        var _ = put(job, COST, new Note(0, Protocols.VERSION, Cbor.write(cost)));
+    }
+
+    public Optional<JobCost> cost(String job) {
+        return readAnswer(job, COST, Protocols.VERSION).map(bytes -> Cbor.read(bytes, JobCost.class));
     }
 
     /** Notes that a job waits for a run that has checkpoints. */
@@ -156,7 +173,7 @@ public final class JobNotes {
             if (!notes.contains(job, name)) {
                 writes.add(
                         hasRoomFor(part.size())
-                                ? put(job, name, new Note(0, Protocols.VERSION, part.bytes()))
+                                ? put(job, name, new Note(0, VERDICTS_VERSION, part.bytes()))
                                 : CompletableFuture.failedFuture(new IOException("no room for a job's rulings")));
             }
         }
@@ -166,7 +183,7 @@ public final class JobNotes {
                     SHOWN,
                     new Note(
                             0,
-                            Protocols.VERSION,
+                            VERDICTS_VERSION,
                             Packed.ofValue(report.verdicts()).bytes())));
         }
         return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
@@ -175,14 +192,17 @@ public final class JobNotes {
     /** Returns the durable rulings of a job's drivers. */
     public List<Packed> shownRulings(String job) {
         return namesOfRulings(job)
-                .flatMap(name -> readAnswer(job, name).stream())
+                .flatMap(name -> readAnswer(job, name, VERDICTS_VERSION).stream())
                 .map(Packed::new)
                 .toList();
     }
 
     /** Returns the durable verdicts that a job's last driver has reported. */
     public Optional<VerdictsSoFar> verdicts(String job) {
-        return readAnswer(job, SHOWN).map(bytes -> new Packed(bytes).unpack(VerdictsSoFar.class));
+        return OptionalWork.attempt(
+                "a job's shown verdicts",
+                () -> readAnswer(job, SHOWN, VERDICTS_VERSION)
+                        .map(bytes -> new Packed(bytes).unpack(VerdictsSoFar.class)));
     }
 
     /** Returns them with the counterexamples of all its drivers. */
@@ -221,14 +241,14 @@ public final class JobNotes {
 
     /** Returns the durable answer that a job was given. */
     public Optional<LeaderOrder.Reply> answer(String job, String run) {
-        return readAnswer(job, run).map(bytes -> Cbor.read(bytes, LeaderOrder.Reply.class));
+        return readAnswer(job, run, Protocols.VERSION).map(bytes -> Cbor.read(bytes, LeaderOrder.Reply.class));
     }
 
-    private Optional<byte[]> readAnswer(String job, String name) {
+    private Optional<byte[]> readAnswer(String job, String name, String version) {
         return Optional.ofNullable(notes.get(job, name))
                 .filter(Brief::answered)
                 .flatMap(_ -> read(keyOf(job, name)))
-                .filter(note -> note.release().equals(Protocols.VERSION))
+                .filter(note -> note.release().equals(version))
                 .map(Note::answer);
     }
 

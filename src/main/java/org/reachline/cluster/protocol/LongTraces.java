@@ -110,7 +110,8 @@ public final class LongTraces {
                                         .toList()))
                                 .toList());
             case Result.Stopped it -> it.showing(change.apply(it.counterexample()), it.verdicts());
-            case Result.Unanswered it -> it.showing(it.counterexamples().stream().map(change).toList(), it.verdicts());
+            case Result.Unanswered it ->
+                it.showing(it.counterexamples().stream().map(change).toList(), it.verdicts());
             case Result.Pending it -> it;
         };
     }

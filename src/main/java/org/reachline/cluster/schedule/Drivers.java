@@ -274,6 +274,10 @@ final class Drivers {
         }
     }
 
+    void keepCost(ScheduledJob job) {
+        job.keepCostIfDue(notes);
+    }
+
     /** Takes in the passing of time, and the replies that jobs have had. */
     void review() {
         long nowMillis = environment.nowMillis();
@@ -458,7 +462,8 @@ final class Drivers {
         endWait(job);
         job.owner.drivenJobs++;
         if (job.drives == 0) {
-            job.account = new JobAccount(JobCost.startedAt(environment.wallMillis()));
+            job.account =
+                    new JobAccount(notes.cost(job.id()).orElseGet(() -> JobCost.startedAt(environment.wallMillis())));
         }
         job.driveOn(host, number, environment.nowMillis());
         host.driven.add(job);

@@ -58,6 +58,7 @@ final class JobAccounting {
             }
         }
         working.stream().filter(ScheduledJob::driverLacksCost).forEach(ScheduledJob::tellCost);
+        working.forEach(drivers::keepCost);
     }
 
     JobActivity activityOf(ScheduledJob job, long nowMillis) {

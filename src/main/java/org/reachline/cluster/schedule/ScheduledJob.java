@@ -41,6 +41,11 @@ final class ScheduledJob {
 
     private static final int TOLD_PER_UNTOLD = 20;
 
+    /** The catalog lacks at most this much of it, or a tenth of what it has. */
+    private static final long LEAST_KEPT_MILLIS = 30_000;
+
+    private static final int KEPT_PER_UNKEPT = 10;
+
     final LedgerEntry entry;
     final JobOwner owner;
     final Set<AwaitedTask> awaited = new LinkedHashSet<>();
@@ -96,6 +101,7 @@ final class ScheduledJob {
     private final Set<String> asked = new HashSet<>();
 
     private long toldCpuMillis;
+    private long keptCpuMillis;
     private long askedAtMillis;
     private long driverNumber;
 
@@ -181,6 +187,15 @@ final class ScheduledJob {
         toldCpuMillis = account.cost().cpuMillis();
         if (driver != null) {
             driver.send(new LeaderOrder.Charged(id(), account.cost()));
+        }
+    }
+
+    /** Has its cost outlast the loss of its driver together with the leader. */
+    void keepCostIfDue(JobNotes notes) {
+        JobCost cost = account.cost();
+        if (cost.cpuMillis() - keptCpuMillis > Math.max(LEAST_KEPT_MILLIS, keptCpuMillis / KEPT_PER_UNKEPT)) {
+            keptCpuMillis = cost.cpuMillis();
+            notes.keepCost(id(), cost);
         }
     }
 

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Answer;
@@ -32,6 +34,8 @@ class JobDecidersTest {
 
     private final List<AskedRun> asked = new ArrayList<>();
     private final Board board = new Board(new ModelQuestions(PUSHER));
+
+    private boolean heapIsFull;
 
     /** The steps that the deciders ask for run only when a test says so. */
     private final Queue<Runnable> steps = new ConcurrentLinkedQueue<>();
@@ -73,6 +77,23 @@ class JobDecidersTest {
 
         assertThat(asked).hasSize(1);
         assertThat(deciders.haveEnded()).isTrue();
+    }
+
+    @Test
+    @Timeout(60)
+    void aStartThatFailsIsTriedAgain() {
+        heapIsFull = true;
+        deciders.need();
+        assertThat(deciders.haveEnded()).isTrue();
+
+        heapIsFull = false;
+        while (steps.isEmpty()) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        steps.remove().run();
+
+        assertThat(asked).singleElement().matches(run -> run.confirmed().isDone());
+        assertThat(deciders.haveEnded()).isFalse();
     }
 
     @Test
@@ -147,6 +168,9 @@ class JobDecidersTest {
         }
 
         private TaskRun ask(boolean trial) {
+            if (heapIsFull) {
+                throw new OutOfMemoryError("Java heap space");
+            }
             asked.add(new AskedRun(trial, new CompletableFuture<>(), new CompletableFuture<>()));
             return asked.getLast();
         }

@@ -88,7 +88,7 @@ final class FenceWatch {
                 if (replaced(new RunInTerm(key.substring(CHECKPOINTS.length()), term), attempt)) {
                     breaches.add("a checkpoint of attempt " + attempt + " was accepted after a later one began");
                 }
-            } else if (key.startsWith(NOTES) && !key.contains("/rulings-") && !key.endsWith("/shown")) {
+            } else if (key.startsWith(NOTES) && !key.matches(".*/(rulings-.*|shown|cost)")) {
                 byte[] answer = Cbor.read(Arrays.copyOfRange(value, 1, value.length), Note.class)
                         .answer();
                 LeaderOrder.Reply reply = answer == null ? null : Cbor.read(answer, LeaderOrder.Reply.class);

@@ -100,6 +100,20 @@ class JobAccountingTest {
     }
 
     @Test
+    void theCostOutlastsAPowerCut() {
+        var _ = submit(SimulatedTask.composition(0, 500));
+        cluster.time.pass(100_000);
+        JobCost before = job().cost();
+
+        cluster.nodes.forEach(SimulatedNode::crash);
+        cluster.nodes.forEach(SimulatedNode::restart);
+        cluster.time.pass(20_000);
+
+        assertThat(job().cost().startedMillis()).isEqualTo(before.startedMillis());
+        assertThat(job().cost().cpuMillis()).isGreaterThan(before.cpuMillis() - 30_000);
+    }
+
+    @Test
     void theEndOfLikeJobsIsForecastByTheirPace() {
         assertThat(backlog().secondsLeft()).isNull();
         IntStream.range(0, 200).forEach(id -> submit(SimulatedTask.composition(id, 10)));

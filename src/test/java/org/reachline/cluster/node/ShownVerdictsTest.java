@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
@@ -13,6 +14,7 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.VerdictLog;
+import org.reachline.cluster.protocol.Protocols;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.decide.Decisions;
 import org.reachline.decide.Ruling;
@@ -187,6 +189,22 @@ class ShownVerdictsTest {
 
         assertThat(inheritedBy(awaitDriver(members))).containsExactly(0);
         assertThat(members.time.runUntil(limited::done, 30_000)).isTrue();
+    }
+
+    @Test
+    void verdictsOutlastAnUpgradeThatChangesOnlyTheMessages() {
+        showPass(first, 0, 1);
+        cluster.time.pass(1_000);
+        cluster.nodes.forEach(SimulatedNode::crash);
+        first.lastDriver = null;
+        cluster.catalog.durable.replaceAll((key, value) -> key.startsWith("notes/")
+                ? new String(value, ISO_8859_1)
+                        .replace(Protocols.VERSION, "0" + Protocols.VERSION.substring(1))
+                        .getBytes(ISO_8859_1)
+                : value);
+        cluster.nodes.forEach(SimulatedNode::restart);
+
+        assertThat(inheritedBy(awaitDriver(cluster))).containsExactly(0);
     }
 
     @Test

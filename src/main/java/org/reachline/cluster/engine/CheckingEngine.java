@@ -16,6 +16,9 @@ import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.coordinator.Coordinator;
 import org.reachline.explore.node.NodeExplorer;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.OldModel;
+import org.reachline.model.language.Sources;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.ReplicatedStore;
@@ -82,10 +85,19 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public Driver drive(JobSpec spec, Duration age, Duration spent, TaskRequests requests) {
-        JobThreads.OfJob threads = jobThreads.forJob(spec.sources().areSmall(), age);
+        JobThreads.OfJob threads = spec.sources().areSmall()
+                ? jobThreads.forShortText(() -> readBoth(spec.unpack().sources()), age)
+                : jobThreads.forJob(false, age);
         ClusterRunner runner = new ClusterRunner(
                 spec.id(), requests, planner, threads.lookups(), new GraphRetries(store::isDisturbed));
         return new ClusterJob(spec, spent, runner, threads.steps(), jobThreads::forOverdueJob).start(age);
+    }
+
+    private static void readBoth(Sources revision) {
+        var _ = ModelReader.parse(revision);
+        if (revision.against() != null) {
+            var _ = ModelReader.parse(OldModel.of(revision));
+        }
     }
 
     @Override

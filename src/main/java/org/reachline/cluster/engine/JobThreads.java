@@ -4,13 +4,17 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.reachline.check.job.DriverThreads;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.memory.JobBudget;
 
 /**
  * The threads on which a node drives its jobs. Reading a night's models can take a node a minute, and no short job is to wait for that. So
@@ -29,6 +33,9 @@ final class JobThreads {
 
     /** Nor is one that has been here for longer than such a change explains. */
     private static final Duration LONGEST_STAY = Duration.ofSeconds(20);
+
+    /** About what 64 KiB of text come to without loops and modes. */
+    private static final long MOST_ELEMENTS_OF_SMALL_MODEL = 50_000;
 
     private final Ticker clock;
     private final Pools forSmallModels;
@@ -93,6 +100,29 @@ final class JobThreads {
                 onStuck -> onEither(
                         forLargeModels.drivers.forNextJob(onStuck), forFreshJobs.drivers.forUrgentJob(onStuck), fresh),
                 onEither(forLargeModels.lookups, forFreshJobs.lookups, fresh));
+    }
+
+    /** Loops and modes can make a large model of a short text. So that is first read on trial, which ends as soon as it is too large. */
+    OfJob forShortText(Runnable reading, Duration age) {
+        CompletableFuture<Boolean> isSmall = CompletableFuture.runAsync(
+                        () -> Interruption.run(() -> JobBudget.spentSoFar() > MOST_ELEMENTS_OF_SMALL_MODEL, reading),
+                        forSmallModels.drivers.forNextJob(_ -> {}))
+                .handle((_, failure) -> failure == null || failure.getCause() instanceof ModelException);
+        OfJob small = forJob(true, age);
+        OfJob large = forJob(false, age);
+        return new OfJob(
+                onStuck -> onOneOf(small.steps.apply(onStuck), large.steps.apply(onStuck), isSmall),
+                onOneOf(small.lookups, large.lookups, isSmall));
+    }
+
+    private static Executor onOneOf(Executor first, Executor second, CompletableFuture<Boolean> takesFirst) {
+        return action -> {
+            if (takesFirst.isDone()) {
+                (takesFirst.join() ? first : second).execute(action);
+            } else {
+                var _ = takesFirst.thenAccept(isFirst -> (isFirst ? first : second).execute(action));
+            }
+        };
     }
 
     /** Returns a further executor for the steps of a job that is at its time limit. */

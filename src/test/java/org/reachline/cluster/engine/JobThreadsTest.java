@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.reachline.testing.Models;
 
 @Timeout(60)
 class JobThreadsTest {
@@ -87,6 +88,32 @@ class JobThreadsTest {
         night.complete(null);
 
         assertThat(order).containsExactly("fresh", "later");
+    }
+
+    @Test
+    void largeModelsInShortTextsLeaveTheThreadsOfSmallOnesFree() {
+        String line = """
+                module Cell { place p[1..20] = 1  transition t[k in 1..20] : p[k] -> p[k] }
+                configuration Line[1..%d] { instance cell[1..30] : Cell }
+                """;
+        CompletableFuture<Void> night = new CompletableFuture<>();
+        try {
+            for (int revision = 0; revision < 100; revision++) {
+                var _ = stepOf(line.formatted(160), night::join);
+            }
+            assertThat(stepOf(line.formatted(1), () -> {})).succeedsWithin(Duration.ofMinutes(1));
+            assertThat(stepOf("no model", () -> {})).succeedsWithin(Duration.ofMinutes(1));
+        } finally {
+            night.complete(null);
+        }
+    }
+
+    private CompletableFuture<Void> stepOf(String model, Runnable action) {
+        return CompletableFuture.runAsync(
+                action,
+                threads.forShortText(() -> Models.parse(model), Duration.ZERO)
+                        .steps()
+                        .apply(_ -> {}));
     }
 
     /** Holds a thread with a job of this age, until the future is completed. */

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
@@ -163,7 +164,7 @@ public final class JobNotes {
         return bytes <= SMALL_ANSWER_BYTES || lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES + bytes;
     }
 
-    /** Keeps the parts of a report that are new, and then its verdicts. Completes once those are durable, and fails if the members' disks have no room. */
+    /** Keeps the parts of a report that are new, and then its verdicts, unless any part of its driver is missing. Completes once those are durable, and fails if the members' disks have no room. */
     public CompletableFuture<Void> keepRulings(Report.VerdictsKnown report) {
         String job = report.driver().job();
         List<CompletableFuture<Void>> writes = new ArrayList<>();
@@ -177,7 +178,7 @@ public final class JobNotes {
                                 : CompletableFuture.failedFuture(new IOException("no room for a job's rulings")));
             }
         }
-        if (writes.stream().noneMatch(CompletableFuture::isCompletedExceptionally)) {
+        if (IntStream.range(0, number).allMatch(part -> notes.contains(job, prefixOfRulings(report.driver()) + part))) {
             writes.add(put(
                     job,
                     SHOWN,

@@ -147,6 +147,9 @@ class ShownVerdictsTest {
         showPass(first, 1, diskIsFull ? 100_000 : 3_000_000);
         showPass(first, 2, 1);
         cluster.time.pass(5_000);
+        cluster.nodes.forEach(SimulatedNode::crash);
+        cluster.nodes.forEach(SimulatedNode::restart);
+        cluster.time.pass(20_000);
 
         assertThat(client.mostPassesShown).isEqualTo(1);
     }

@@ -18,6 +18,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.store.Cbor;
+import org.reachline.testing.KnownIssue;
 
 /** Every task and every owner gets a turn, whatever the others have queued. */
 class StarvationTest {
@@ -278,6 +279,37 @@ class StarvationTest {
         cluster.finish(400_000);
         assertThat(cluster.clients).allMatch(client -> client.result().status() == Status.COMPLETE);
         assertThat(attemptsAt(cluster, 0)).hasSize(1);
+    }
+
+    @Test
+    @KnownIssue(because = "only a search can be suspended", failsWith = "the other owner's search")
+    void workThatIsNoSearchYieldsToAnotherOwner() {
+        Simulation cluster = Simulation.settled(2);
+        IntStream.range(0, 7)
+                .forEach(id -> cluster.submit("ada", options(0), List.of(SimulatedTask.composition(id, 3_600))));
+        cluster.time.pass(30_000);
+        SimulatedClient other = cluster.submit("bob", options(0), List.of(SimulatedTask.search(9, 10, 1)));
+
+        assertThat(cluster.time.runUntil(other::done, 60_000))
+                .as("the other owner's search")
+                .isTrue();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a node takes jobs by the size of their files, and not by the heap that their models need",
+            failsWith = "the readings of sixteen models")
+    void aNightOfModelsThatFitOnlyOneByOneIsNotReadAllAtOnceAgainAndAgain() {
+        Simulation cluster = Simulation.settled(1);
+        for (int id = 0; id < 16; id++) {
+            cluster.nodes.getFirst().fitsOnlyAlone.add("job-" + id);
+            cluster.submit("ada", options(0), List.of(SimulatedTask.search(id, 60, 1)));
+        }
+        cluster.finish(7_200_000);
+
+        assertThat(cluster.nodes.getFirst().drives)
+                .as("the readings of sixteen models")
+                .isLessThan(24);
     }
 
     private static SimulatedTask endless(int id) {

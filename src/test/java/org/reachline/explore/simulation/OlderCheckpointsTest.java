@@ -9,11 +9,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Failures;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -57,6 +59,20 @@ final class OlderCheckpointsTest {
                 .matches(failure -> Failures.hasReason(failure, NoVerdictException.Reason.DISK_FULL));
         assertThat(checkpointsOnDisk()).isOne();
         assertThat(world.breaches).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "only a checkpoint sweeps away the states that a killed attempt had on disk",
+            failsWith = "the files beside the new attempt's")
+    void theStatesOfAKilledAttemptAreDeletedBeforeTheNextNeedsTheirRoom() {
+        SimulatedDisk disk = world.node(world.peers.getFirst()).disk;
+        String leftBehind = CheckpointId.spillPrefix(0, 0) + "0";
+        disk.write(leftBehind, new byte[1]);
+        Exploration exploration = start();
+        world.timeline.runUntil(() -> exploration.progress().states() > 0, Duration.ofHours(1));
+
+        assertThat(disk.names()).as("the files beside the new attempt's").doesNotContain(leftBehind);
     }
 
     private Exploration countAndFillDisk() {

@@ -64,16 +64,28 @@ public record ClusterStatus(
         public NodeStatus {
             busyThreads = Math.min(busyThreads, threads);
         }
+
+        /** Counts the threads that have work or may get some. */
+        public int workingThreads() {
+            return draining ? busyThreads : threads;
+        }
     }
 
-    /** A node that was given up within the last day, and that has not come back. */
-    public record LostNode(Peer peer, long lostMillis) {}
+    /**
+     * A node that has gone within the last day without being drained, and that has not come back.
+     *
+     * @param stopped whether it had said that its process was told to end
+     */
+    public record LostNode(
+            Peer peer,
+            long lostMillis,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stopped) {}
 
     /**
      * How many jobs and tasks are at each stage. Ended jobs count for as long as they are kept.
      *
      * @param coresWanted how many cores all that work could use now
-     * @param secondsLeft an estimate of the time until the last job ends, or null if there is none
+     * @param secondsLeft an estimate of the time until the last job ends, or null if there is no job or the end is unknown
      * @param stalledJobs those that have {@link JobActivity#stalledSeconds stopped advancing}
      */
     public record Backlog(

@@ -17,6 +17,7 @@ import org.reachline.model.task.Progress;
 /**
  * One line of the list of jobs. Times count from the epoch.
  *
+ * @param oldModel the main file of the model that it is compared with, if any
  * @param questions what was asked beside the model's text, such as constants or a query; null if nothing was
  * @param endedMillis is 0 until the job has ended
  * @param verdicts is empty unless the job is complete or decided
@@ -31,6 +32,7 @@ public record JobSummary(
         String job,
         String model,
         String owner,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String oldModel,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Questions questions,
         Status status,
         long submittedMillis,

@@ -102,7 +102,7 @@ class NightCommandsTest {
                         .expect(0)
                         .out())
                 .contains("worker is empty");
-        assertThat(run("status").out()).containsPattern("worker .* draining");
+        assertThat(run("status").out()).containsPattern("worker .* takes no work");
         worker.close();
 
         assertThat(check(PUSHER).status()).isEqualTo(Status.COMPLETE);

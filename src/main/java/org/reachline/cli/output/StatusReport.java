@@ -2,6 +2,7 @@ package org.reachline.cli.output;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -26,6 +27,7 @@ import org.reachline.cluster.JobSummary;
 import org.reachline.model.language.Questions;
 import org.reachline.model.task.OwnerTime;
 import org.reachline.model.task.Progress;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.time.SystemZone;
 import org.reachline.platform.transport.Peer;
 
@@ -61,6 +63,8 @@ public final class StatusReport {
                     .formatted(
                             Wording.duration(1_000 * secondsLeft),
                             date(System.currentTimeMillis() + 1_000 * secondsLeft)));
+        } else if (backlog.runningJobs() + backlog.queuedJobs() > 0) {
+            lines.add("End:   unknown");
         }
         OwnerTime time = status.progress().time();
         if (time.totalMillis() > 0) {
@@ -121,7 +125,8 @@ public final class StatusReport {
         }
         for (ClusterStatus.LostNode node : status.lost()) {
             Peer peer = node.peer();
-            String role = silent.remove(peer.name()) ? absence(peer.name(), status) : "LOST";
+            String role =
+                    silent.remove(peer.name()) ? absence(peer.name(), status) : node.stopped() ? "stopped" : "LOST";
             table.add(peer.name(), peer.machine(), peer.host() + ":" + peer.port(), "", role, "", "", "");
         }
         silent.forEach(name -> table.add(name, "", "", "", absence(name, status), "", "", ""));
@@ -136,7 +141,7 @@ public final class StatusReport {
         return Stream.of(
                         role,
                         node.slow() ? "SLOW at " + node.speedPercent() + "%" : "",
-                        node.draining() ? "draining" : "")
+                        !node.draining() ? "" : node.busyThreads() > 0 ? "draining" : "takes no work")
                 .filter(part -> !part.isEmpty())
                 .collect(Collectors.joining(", "));
     }
@@ -194,10 +199,11 @@ public final class StatusReport {
 
     private static String settings(JobSummary job) {
         Questions asked = asked(job);
-        return Stream.concat(
+        return Streams.concat(
                         asked.settings().entrySet().stream()
                                 .map(constant -> " --set " + constant.getKey() + "=" + constant.getValue()),
-                        asked.only().stream().map(name -> " --only " + name))
+                        asked.only().stream().map(name -> " --only " + name),
+                        Stream.ofNullable(job.oldModel()).map(name -> " --against " + name))
                 .collect(Collectors.joining());
     }
 
@@ -228,8 +234,15 @@ public final class StatusReport {
         if (!job.findings().isEmpty()) {
             return ", FINDINGS: " + Wording.some(job.findings()) + undecided;
         }
-        if (!job.status().hasVerdicts() || !undecided.isEmpty() || job.error() != null) {
+        VerdictsSoFar shown = job.progress().verdicts();
+        if (shown != null && shown.failed() > 0) {
+            return ", " + "FINDINGS so far: " + Wording.number(shown.failed());
+        }
+        if (!job.status().hasVerdicts() || !undecided.isEmpty()) {
             return undecided;
+        }
+        if (job.error() != null) {
+            return ", NOT COUNTED";
         }
         return asked(job).only().isEmpty() ? ", ok" : ", " + VerdictText.OK_IN_PART;
     }

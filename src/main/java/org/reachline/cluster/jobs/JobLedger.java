@@ -233,6 +233,11 @@ public final class JobLedger {
         return StoredJob.read(Records.get(lead, JOB + job.id())).contents(parts::read);
     }
 
+    /** Returns the same of its old model, for {@link PackedSources#mainIn}. */
+    public Optional<Packed> oldContents(JobRecord job) {
+        return StoredJob.read(Records.get(lead, JOB + job.id())).oldContents(parts::read);
+    }
+
     /** Tells whether a job is a query, and so no check of its model. */
     public boolean isQuery(JobRecord job) {
         return job.query() || StoredJob.isUnmarkedQuery(Records.get(lead, JOB + job.id()), parts::read);

@@ -26,6 +26,13 @@ sealed interface StoredJob {
         return Optional.empty();
     }
 
+    /** Returns the same of its old model. */
+    default Optional<Packed> oldContents(Function<String, Packed> parts) {
+        return contents(parts)
+                .flatMap(first -> PackedSources.startOfOldModel(first, digests()))
+                .map(parts);
+    }
+
     /** Tells whether another record under this id is of the same check. Only version 1 has ids that do not say so. */
     default boolean checksSameAs(StoredJob other) {
         return true;

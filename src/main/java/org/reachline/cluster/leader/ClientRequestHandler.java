@@ -320,6 +320,7 @@ public final class ClientRequestHandler {
                 job.submittedMillis(),
                 ledger.isQuery(job),
                 ledger.contents(job).orElse(null),
+                ledger.oldContents(job).orElse(null),
                 end == null ? open : end.status(),
                 progress.orElse(Progress.NONE),
                 end,

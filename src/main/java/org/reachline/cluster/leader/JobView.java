@@ -17,6 +17,7 @@ import org.reachline.model.task.Progress;
  * A job at one moment, with its large parts still packed.
  *
  * @param contents the first part of its sources, which has its questions; null if its release knew none
+ * @param oldContents the same of its old model, if it has one
  * @param end is null until the job's result is durable
  */
 public record JobView(
@@ -26,6 +27,7 @@ public record JobView(
         long submittedMillis,
         boolean query,
         @Nullable Packed contents,
+        @Nullable Packed oldContents,
         Status status,
         Progress progress,
         @Nullable EndRecord end,
@@ -38,8 +40,13 @@ public record JobView(
     long roughBytes() {
         return FIXED_BYTES
                 + (long) MOST_BYTES_A_CHARACTER * (model.length() + owner.length())
-                + (contents == null ? 0 : Math.max(contents.size(), contents.plainSize()))
+                + bytesOf(contents)
+                + bytesOf(oldContents)
                 + (end == null ? 0 : end.verdicts().size());
+    }
+
+    private static long bytesOf(@Nullable Packed part) {
+        return part == null ? 0 : Math.max(part.size(), part.plainSize());
     }
 
     public JobSummary summary() {
@@ -48,6 +55,7 @@ public record JobView(
                 id,
                 model,
                 owner,
+                oldContents == null ? null : PackedSources.mainIn(oldContents),
                 contents == null ? null : PackedSources.questionsIn(contents),
                 status,
                 submittedMillis,

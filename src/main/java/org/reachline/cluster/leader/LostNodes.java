@@ -47,11 +47,11 @@ final class LostNodes {
         }
     }
 
-    void add(Peer node) {
+    void add(Peer node, boolean stopped) {
         up.remove(node.name());
         byName.putLast(
                 node.name(),
-                new Loss(new ClusterStatus.LostNode(node, environment.wallMillis()), environment.nowMillis()));
+                new Loss(new ClusterStatus.LostNode(node, environment.wallMillis(), stopped), environment.nowMillis()));
         if (byName.size() > MOST) {
             byName.pollFirstEntry();
         }
@@ -70,7 +70,7 @@ final class LostNodes {
 
     /** Gives up the nodes that have not returned, and records what has changed. Call it once the takeover is over. */
     void review() {
-        awaited.values().forEach(this::add);
+        awaited.values().forEach(node -> add(node, false));
         awaited.clear();
         if (environment.nowMillis() >= saveAtMillis) {
             saveAtMillis = environment.nowMillis() + SAVE_EVERY_MILLIS;

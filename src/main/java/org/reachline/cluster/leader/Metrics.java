@@ -79,7 +79,7 @@ final class Metrics {
                 () -> scheduler.backlog().stalledJobs());
         gauge("nodes", "Nodes that the leader hears", () -> scheduler.nodes().size());
         gauge("nodes.slow", "Nodes that are too slow to be given work", sum(node -> node.slow() ? 1 : 0));
-        gauge("threads", "Threads of all nodes", sum(NodeStatus::threads));
+        gauge("threads", "Threads that have work or may get some", sum(NodeStatus::workingThreads));
         gauge("threads.busy", "Threads that have a task", sum(NodeStatus::busyThreads));
         gauge("memory.limit.bytes", "Memory that nodes may use for states", sum(NodeStatus::memoryBytes));
         gauge("memory.used.bytes", "Memory that nodes use for states", sum(NodeStatus::usedMemoryBytes));

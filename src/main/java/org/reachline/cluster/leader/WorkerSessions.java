@@ -214,10 +214,13 @@ final class WorkerSessions {
         if (scheduler.isDrained(session.peer().name())) {
             LOG.info("Node {} was drained, and has left", session.peer().name());
             lost.forget(session.peer());
+        } else if (scheduler.isStopping(session.peer().name())) {
+            LOG.info("Node {} was stopped, and has left", session.peer().name());
+            lost.add(session.peer(), true);
         } else {
             LOG.warn("Node {} is lost: {}", session.peer().name(), cause);
             lead.meters().counter("reachline.nodes.lost").increment();
-            lost.add(session.peer());
+            lost.add(session.peer(), false);
         }
         byNumber.remove(session.number());
         scheduler.leave(session.peer().name());

@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
     private static final int MAX_PLAIN_BYTES = 32 << 20;
 
     private static final int SMALL_PLAIN_BYTES = 64 << 10;
+    private static final int QUICK_CONTENTS_BYTES = 256 << 10;
 
     private static final int MAX_PARTS = 2 * (1 + Chunks.MOST_CHUNKS);
     private static final int LONGEST_FINGERPRINT = 64;
@@ -130,12 +132,27 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
 
     /** Returns what the first part says is asked of the model, if anything. */
     public static @Nullable Questions questionsIn(Packed firstPart) {
+        return contentsIn(firstPart, MAX_PLAIN_BYTES).map(Contents::questions).orElse(null);
+    }
+
+    /** Returns the name of the main file from a model's first part. */
+    public static @Nullable String mainIn(Packed firstPart) {
+        return contentsIn(firstPart, MAX_PLAIN_BYTES).map(Contents::main).orElse(null);
+    }
+
+    /** Picks the old model's first part from all of a job's. It takes only a moment, so it gives up on a model of very many files. */
+    public static <T> Optional<T> startOfOldModel(Packed firstPart, List<T> parts) {
+        return contentsIn(firstPart, QUICK_CONTENTS_BYTES)
+                .map(contents -> 1 + contents.chunks())
+                .filter(start -> start > 0 && start < parts.size())
+                .map(parts::get);
+    }
+
+    private static Optional<Contents> contentsIn(Packed firstPart, int mostBytes) {
         try {
-            return firstPart.plainSize() > MAX_PLAIN_BYTES
-                    ? null
-                    : firstPart.unpack(Contents.class).questions();
+            return firstPart.plainSize() > mostBytes ? Optional.empty() : Optional.of(firstPart.unpack(Contents.class));
         } catch (RuntimeException _) {
-            return null; // Such a job is invalid.
+            return Optional.empty(); // Such a job is invalid.
         }
     }
 

@@ -136,6 +136,14 @@ public final class Scheduler {
         fleet.find(node).ifPresent(fleet::drain);
     }
 
+    /** Tells whether a node has said that its process was told to end. */
+    public boolean isStopping(String node) {
+        return fleet.find(node)
+                .flatMap(host -> host.farewell)
+                .filter(words -> !words.failed())
+                .isPresent();
+    }
+
     /** Tells whether a node is drained, and may therefore go for good. The catalog misses a member all the same. */
     public boolean isDrained(String node) {
         return fleet.find(node)
@@ -350,7 +358,7 @@ public final class Scheduler {
         List.copyOf(job.awaited).forEach(task -> reports.withdraw(job, task));
         drivers.remove(job);
         replies.forget(job);
-        forecast.noteEnding(now());
+        forecast.noteEnding(job, now());
         lead.notes().forget(job.id());
         if (!takeover.underWay) {
             runs.forgetUnclaimedCheckpoints();

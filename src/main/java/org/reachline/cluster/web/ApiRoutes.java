@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.Timeline;
 import org.reachline.check.report.UntoldStepsException;
@@ -152,7 +154,7 @@ final class ApiRoutes {
         Optional<String> finding = parameters.text("finding");
         int index = parameters.number("counterexample", 0, Integer.MAX_VALUE);
         try (TransferRoom.Share share = rooms.timelines().reserve(context, ReplyRooms.TIMELINE_BYTES)) {
-            Counterexample found = Findings.counterexamples(resultNow(context).decode()).stream()
+            Counterexample found = tracesOf(resultNow(context).decode())
                     .filter(one -> finding.map(Finding.of(one)::isCalled).orElse(true))
                     .skip(index)
                     .findFirst()
@@ -170,6 +172,16 @@ final class ApiRoutes {
             share.keepOnly(ReplyRooms.bytesOfTimeline(model, found));
             Replies.sendLarge(context, json -> Timeline.write(model, found, json));
         }
+    }
+
+    /** Returns the counterexamples, and then the path to a state that satisfies a query. */
+    private static Stream<Counterexample> tracesOf(Result result) {
+        List<PropertyResult> properties = result instanceof Result.Judged judged ? judged.properties() : List.of();
+        return Stream.concat(
+                Findings.counterexamples(result).stream(),
+                properties.stream()
+                        .filter(PropertyResult::holds)
+                        .flatMap(answer -> Stream.ofNullable(answer.counterexample())));
     }
 
     /** It reads two models, and so takes its turn with the timelines. */

@@ -2,11 +2,14 @@
 import { count, date, duration, element, number, table, tile } from "./dom.js";
 import { revisionHeading } from "./matrix.js";
 
-export function forecast({ seconds_left, cores_wanted }) {
-  if (seconds_left === undefined) return "";
-  const end = `in about ${duration(1000 * seconds_left)}, at ${date(Date.now() + 1000 * seconds_left)}`;
+export function forecast({ seconds_left, cores_wanted, running_jobs, queued_jobs }) {
+  if (!running_jobs && !queued_jobs) return "";
+  const end =
+    seconds_left === undefined
+      ? "The end of the cluster's last job is unknown"
+      : `The cluster's last job should end in about ${duration(1000 * seconds_left)}, at ${date(Date.now() + 1000 * seconds_left)}`;
   const cores = count(cores_wanted, "core");
-  return element("p", { id: "forecast" }, `The cluster's last job should end ${end}. Its work could use ${cores}.`);
+  return element("p", { id: "forecast" }, `${end}. Its work could use ${cores}.`);
 }
 
 // The stalled jobs come first, and then the costliest.

@@ -28,7 +28,8 @@ export function counterexamples(job, result, asked) {
     { id: "finding", ariaLabel: "Counterexample", onchange: () => show(choice.value) },
     options,
   );
-  const section = element("section", {}, findings.size ? element("h2", {}, "Counterexample ", choice) : "", stage);
+  const title = witnessOf(result) ? "Trace " : "Counterexample ";
+  const section = element("section", {}, findings.size ? element("h2", {}, title, choice) : "", stage);
   const say = (...text) => stage.replaceChildren(element("p", { id: "remark" }, ...text));
 
   async function show(finding, step) {
@@ -37,7 +38,7 @@ export function counterexamples(job, result, asked) {
     remember(jobAddress(job, { finding, step }));
     const trace = findings.get(finding);
     const message = propertyFailures(result).find((one) => one.finding === finding)?.message;
-    if (!trace) return say(`No path to show: ${message}.`);
+    if (!trace) return say(`No path to show: ${message ?? "the job ended before it had one"}.`);
     if (trace.trace_left_out) return say(`${message ?? finding}; ${trace.trace_left_out}.`);
     stage.replaceChildren(element("p", { className: "quiet" }, "Replaying…"));
     try {
@@ -46,6 +47,7 @@ export function counterexamples(job, result, asked) {
       const story = await get(`${jobPath(job)}/timeline`, { counterexample });
       const onStep = (current) => remember(jobAddress(job, { finding, step: current }));
       if (choice.value !== finding) return;
+      if (trace === witnessOf(result)) story.title = "A state that satisfies the query";
       stage.replaceChildren(timeline(story, { loop: trace.loop, message }, step, onStep));
       if (finding === asked.finding) section.scrollIntoView();
     } catch (failure) {
@@ -92,11 +94,16 @@ function besides(job, result) {
   ];
 }
 
-// Returns all counterexamples in the order in which the API counts them, with the paths to planned ends.
+// Returns all counterexamples in the order in which the API counts them, with the paths to planned ends and a query's.
 function tracesOf(result) {
   const traces = result.configurations?.flatMap((row) => row.counterexamples) ?? result.counterexamples;
   const ofProperties = propertyFailures(result).map(({ counterexample }) => counterexample);
-  return [...(traces ?? [result.counterexample]), ...ofProperties].filter(Boolean);
+  return [...(traces ?? [result.counterexample]), ...ofProperties, witnessOf(result)].filter(Boolean);
+}
+
+// Returns the path to a state that satisfies a query.
+function witnessOf({ properties }) {
+  return properties?.find(({ name, holds }) => name === "query" && holds)?.counterexample;
 }
 
 // Returns each finding's counterexample by its name, the new ones first, and of those the ones with a path.
@@ -104,9 +111,12 @@ function findingsOf(result) {
   const ofRow = (row) => row.counterexamples.filter(({ kind }) => kind !== "deadlock" || !row.deadlock_allowed);
   const traces = result.configurations?.flatMap(ofRow) ?? result.counterexamples ?? [result.counterexample];
   const all = [
+    ...(witnessOf(result) ? [["query", witnessOf(result)]] : []),
     ...traces.filter(Boolean).map((trace) => [findingName(trace), trace]),
     ...propertyFailures(result).map(({ finding, counterexample }) => [finding, counterexample]),
   ];
+  const named = new Set(all.map(([name]) => name));
+  all.push(...(result.verdicts?.findings ?? []).filter((name) => !named.has(name)).map((name) => [name]));
   const rank = ([name, trace]) => -2 * urgency(name, result.against) + (trace ? 0 : 1);
   return new Map(all.sort((a, b) => rank(a) - rank(b)));
 }

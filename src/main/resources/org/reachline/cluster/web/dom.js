@@ -60,7 +60,7 @@ export function modelTime(units, unit) {
 }
 
 export function count(value, noun) {
-  return `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
+  return `${number(value)} ${noun}${Number(value) === 1 ? "" : "s"}`;
 }
 
 export function numberCell(value) {

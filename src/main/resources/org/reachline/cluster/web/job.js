@@ -21,7 +21,7 @@ import {
 import { editList } from "./edits.js";
 import { query } from "./query.js";
 import { givenOptions, optionsLine } from "./questions.js";
-import { growth, isQuery, notSought } from "./standing.js";
+import { fullHeadline, growth, isQuery, notSought } from "./standing.js";
 import {
   age,
   findingLinks,
@@ -29,8 +29,9 @@ import {
   judgeOfResult,
   needsALook,
   propertyFailures,
-  someNames,
+  statesIn,
   undecidedName,
+  withoutCause,
 } from "./verdicts.js";
 
 const MOST_LINKS = 12;
@@ -64,6 +65,7 @@ export function jobView(root, job, choice) {
       heading,
       element("h1", {}, element("bdi", {}, result.model)),
       optionsLine(listed),
+      listed && !asksQuery ? overall(listed) : "",
       listed
         ? element(
             "p",
@@ -76,22 +78,26 @@ export function jobView(root, job, choice) {
       element(
         "p",
         { className: "quiet", id: "status" },
-        `Job ${job}: ${result.status}`,
+        `Job ${job}: ${result.status === "decided" && result.undecided?.length ? "ended" : result.status}`,
         totals(result),
         cpuTime(listed),
       ),
       asksQuery ? query(listed.questions?.query ?? "", result) : "",
       result.error ? element("pre", { className: "violated" }, result.error) : "",
       result.left_out ? element("p", { id: "partial" }, element("strong", {}, ONLY_A_PART)) : "",
+      listed?.old_model
+        ? element("p", { id: "old-model" }, "Compared with ", element("bdi", {}, listed.old_model))
+        : "",
       result.against ? comparison(job, result.against, listed?.judgement) : "",
       isPending(result) && listed?.activity ? activityOf(listed) : "",
       result.progress ? progress(result.progress) : "",
+      verdictsSoFar(job, result, choice.finding),
     );
     pending.hidden = !isPending(result);
     if (isPending(result)) return false;
     if (asksQuery) {
-      const failure = propertyFailures(result).find(({ name }) => name === "query");
-      const finding = choice.finding ?? failure?.finding;
+      const answer = result.properties?.find(({ name }) => name === "query");
+      const finding = choice.finding ?? (answer && (!answer.holds || answer.counterexample) ? "query" : undefined);
       if (finding) details.replaceChildren(counterexamples(job, result, { ...choice, finding }));
       return true;
     }
@@ -111,22 +117,32 @@ export function jobView(root, job, choice) {
   };
 }
 
-function section(title, items, content) {
-  return items?.length ? [element("h2", {}, title), element("div", { className: "scroll" }, content(items))] : [];
+function overall(job) {
+  const { mood, words } = fullHeadline(job);
+  return element("p", { id: "verdict" }, element("span", { className: `doubt ${mood}` }, words));
 }
 
-function totals({ status, states, edges, work }) {
+// A long list scrolls in its box, so that the sections below it stay within reach.
+function section(title, items, content) {
+  if (!items?.length) return [];
+  return [element("h2", {}, title), element("div", { className: "scroll tall", tabIndex: 0 }, content(items))];
+}
+
+function totals({ status, states, edges, work, left_out, configurations }) {
   if (status === "decided") return ` without a count, ${duration(work.seconds * 1000)}`;
   if (states === undefined) return "";
-  const counts = [count(states, "state"), ...(edges === null ? [] : [count(edges, "edge")])];
-  return `, ${counts.join(", ")}, ${count(work.configurations_reused, "configuration")} reused, ${duration(work.seconds * 1000)}`;
+  const all = [count(states, "state"), ...(edges === null ? [] : [count(edges, "edge")])].join(", ");
+  const counts = left_out?.configurations.length
+    ? `${count(statesIn(configurations), "state")} in what --only selects (the whole model has ${all})`
+    : all;
+  return `, ${counts}, ${count(work.configurations_reused, "configuration")} reused, ${duration(work.seconds * 1000)}`;
 }
 
 function cpuTime(job) {
   return job?.cost && !isPending(job) ? `, ${duration(job.cost.cpu_millis)} of processor time` : "";
 }
 
-function progress({ states, zones = 0, frontier, judging, verdicts }) {
+function progress({ states, zones = 0, frontier, judging }) {
   return element(
     "div",
     { className: "tiles" },
@@ -134,8 +150,26 @@ function progress({ states, zones = 0, frontier, judging, verdicts }) {
     zones ? tile(number(zones), "zones so far") : "",
     tile(number(frontier), "frontier"),
     judging ? tile(`${judging.number} of ${judging.total}`, `judging ${judging.property ?? "a property"}`) : "",
-    verdicts ? tile(number(verdicts.passed), `verdicts hold, ${number(verdicts.open)} are open`) : "",
-    verdicts?.failed ? tile(number(verdicts.failed), `failed: ${someNames(verdicts.findings)}`, "deadlock") : "",
+  );
+}
+
+// What a job has shown while it runs, which stays if it ends without a verdict on everything.
+function verdictsSoFar(job, result, chosen) {
+  const verdicts = result.progress?.verdicts ?? result.verdicts;
+  if (!verdicts) return "";
+  const { passed, open, failed, findings } = verdicts;
+  const later = `The counterexample${findings.includes(chosen) ? ` of ${chosen} is` : "s are"} shown once the job has ended or is cancelled.`;
+  return element(
+    "div",
+    { id: "so-far" },
+    element(
+      "div",
+      { className: "tiles" },
+      tile(number(passed), `verdicts hold, ${number(open)} are open`),
+      failed ? tile(number(failed), "failed", "deadlock") : "",
+    ),
+    failed ? findingLinks(job, findings, Infinity, "deadlock", failed) : "",
+    failed && isPending(result) ? element("p", { className: "quiet" }, later) : "",
   );
 }
 
@@ -167,7 +201,7 @@ function comparison(job, against, judgement) {
 }
 
 function warning({ location: { file, line, column }, message }) {
-  return [element("span", { className: "quiet" }, line ? `${file}:${line}:${column}: ` : `${file}: `), message];
+  return [element("span", { className: "quiet" }, line ? `${file}:${line}:${column}: ` : file && `${file}: `), message];
 }
 
 function verdictBadge(job, { kind, words, finding }) {
@@ -210,7 +244,7 @@ function properties(job, result) {
       element(
         "span",
         {},
-        warning(failure),
+        warning(failure.counterexample ? { ...failure, message: withoutCause(failure.message) } : failure),
         value === undefined ? "" : ` (${valueWords(value, formerValue(failure), unit)})`,
       ),
     ];

@@ -2,11 +2,24 @@
 import { jobAddress } from "./address.js";
 import { count, date, duration, element, number, numberCell, rowHeading, table } from "./dom.js";
 import { optionsLine } from "./questions.js";
-import { allFindings, hasFindings, isQuery, leavesUndecided, standing } from "./standing.js";
-import { findingLinks, isPending, judgeOfListed, needsALook, ofWholeModel, VERDICTS, withStates } from "./verdicts.js";
+import { allFindings, findingCount, headline, isQuery, leavesUndecided, standing } from "./standing.js";
+import {
+  findingLinks,
+  isPending,
+  judgeOfListed,
+  needsALook,
+  ofWholeModel,
+  statesIn,
+  VERDICTS,
+  withStates,
+} from "./verdicts.js";
 
-const MOST_COLUMNS = 60;
-const MOST_OTHER_MARKS = 30;
+const LEAST_COLUMNS = 12;
+// The widths of a mark, of a name with its status, and of what follows the marks of a row.
+const MARK_PIXELS = 20;
+const HEADING_PIXELS = 400;
+const OTHERS_PIXELS = 300;
+const MOST_OTHER_MARKS = 60;
 const MOST_LINKS = 3;
 const WORST_FIRST = ["deadlock", "violated", "property", "whole", "undecided", "known", "partial", "ok", "unentered"];
 
@@ -24,29 +37,32 @@ export function revisionHeading(job) {
   );
 }
 
-export function matrix(jobs) {
-  const names = columns(jobs);
+// The verdicts fit the width, unless that is a phone's. Only what follows them may need scrolling.
+export function matrix(jobs, width) {
+  const names = columns(jobs, width);
   const headings = [...names].map((name) => element("span", { className: "upright", title: name }, name));
   return table(
     "matrix",
-    ["Revision", "Status", "Owner", "Submitted", "States", "Time", ...headings, ""],
+    ["Revision", "Status", ...headings, "", "Owner", "Submitted", "States", "Time"],
     jobs.map((job) => row(job, names)),
   );
 }
 
 // The configurations that most revisions have get columns. The others follow at the end of their own rows.
-function columns(jobs) {
+function columns(jobs, width) {
   const counts = new Map();
   for (const { name } of jobs.flatMap((job) => (isQuery(job) ? [] : job.verdicts)))
     counts.set(name, (counts.get(name) ?? 0) + 1);
   const commonestFirst = [...counts.keys()].sort((a, b) => counts.get(b) - counts.get(a));
-  const shared = commonestFirst.filter((name) => counts.size <= MOST_COLUMNS || counts.get(name) > 1);
-  return new Set(shared.slice(0, MOST_COLUMNS));
+  const fitting = (pixels) => Math.max(LEAST_COLUMNS, Math.floor(pixels / MARK_PIXELS));
+  if (counts.size <= fitting(width - HEADING_PIXELS)) return new Set(commonestFirst);
+  const shared = commonestFirst.filter((name) => counts.get(name) > 1);
+  return new Set(shared.slice(0, fitting(width - HEADING_PIXELS - OTHERS_PIXELS)));
 }
 
 function row(job, names) {
   const verdicts = new Map(job.verdicts.map((verdict) => [verdict.name, verdict]));
-  const states = job.verdicts.reduce((sum, verdict) => sum + BigInt(verdict.states ?? 0), 0n);
+  const states = statesIn(job.verdicts);
   const judge = judgeOfListed(job);
   const cells =
     !isQuery(job) && job.verdicts.some(({ name }) => names.has(name))
@@ -56,52 +72,21 @@ function row(job, names) {
       : [];
   return [
     revisionHeading(job),
-    status(job),
+    statusBadge(job),
+    ...cells,
+    element("td", { colSpan: 1 + names.size - cells.length }, isQuery(job) ? asked(job) : others(job, names, judge)),
     element("bdi", {}, job.owner),
     date(job.submitted_millis),
     numberCell(
       isPending(job) ? (job.progress.zones ? null : job.progress.states) : (job.status !== "decided" && states) || null,
     ),
     element("td", { className: "number" }, isPending(job) ? "" : duration(job.ended_millis - job.submitted_millis)),
-    ...cells,
-    element("td", { colSpan: 1 + names.size - cells.length }, isQuery(job) ? asked(job) : others(job, names, judge)),
   ];
 }
 
-function status(job) {
-  const badge = (mood, words) => element("span", { className: `badge ${mood}` }, words);
-  switch (standing(job)) {
-    case "unanswered":
-      return badge("violated", job.status === "decided" ? "not counted" : job.status);
-    case "query":
-      return job.status === "complete" ? badge("unentered", "query") : badge("violated", `query, ${job.status}`);
-    case "cancelled":
-      return badge("violated", "cancelled");
-    case "undecided":
-      return badge("violated", "undecided");
-    case "new":
-      return badge("deadlock", `${job.against.new.length} new`);
-    case "unsure":
-      return badge("violated", job.status === "stopped" ? "stopped, unsure" : "unsure");
-    case "warned":
-      if (job.against.error) return badge("violated", "no old verdict");
-      return badge("violated", remarks(job.against));
-    case "uncompared":
-      return badge("deadlock", job.status === "stopped" ? "stopped" : "findings");
-    case "partial":
-      return badge("partial", "only a part checked");
-    case "fine":
-      return hasFindings(job) ? badge("known", "nothing new") : badge("ok", "ok");
-    default:
-      if (job.progress.verdicts?.failed)
-        return badge("deadlock", `${job.status}, ${job.progress.verdicts.failed} failed`);
-      if (job.activity?.stalled_seconds) return badge("violated", `${job.status}, stalled`);
-      return badge("unentered", job.status);
-  }
-}
-
-function remarks({ new_warnings = [], grown = [] }) {
-  return [new_warnings.length && "new warnings", grown.length && "grown values"].filter(Boolean).join(", ");
+function statusBadge(job) {
+  const { mood, words } = headline(job);
+  return element("span", { className: `badge status ${mood}` }, words);
 }
 
 // A query is no check, so it has no marks. What its search has met on the way is still named.
@@ -130,6 +115,7 @@ function others(job, names, judge) {
   return element(
     "span",
     { className: "others" },
+    isPending(job) && findingCount(job) ? linksToFindings(job) : "",
     fresh.length ? findingLinks(job.job, fresh, MOST_LINKS) : "",
     known.length ? ["known:", findingLinks(job.job, known, MOST_LINKS, "known")] : "",
     leavesUndecided(job) && standing(job) !== "undecided"
@@ -139,10 +125,14 @@ function others(job, names, judge) {
           `${number(job.undecided.length)} undecided`,
         )
       : "",
-    rest.length ? `${count(rest.length, "other configuration")}:` : "",
+    rest.length ? `${count(rest.length, "other configuration")}:\u00a0` : "",
     rest.slice(0, MOST_OTHER_MARKS).map((verdict) => mark(job, verdict, judge)),
     rest.length > MOST_OTHER_MARKS ? ` and ${number(rest.length - MOST_OTHER_MARKS)} more` : "",
   );
+}
+
+export function linksToFindings(job) {
+  return findingLinks(job.job, allFindings(job), MOST_LINKS, "deadlock", findingCount(job));
 }
 
 function mark(job, verdict, judge) {

@@ -5,8 +5,8 @@ import { answerLoader } from "./answers.js";
 import { get } from "./api.js";
 import { count, element, number, redraw, setTitle, table, tile } from "./dom.js";
 import { filterControls, findJobs } from "./filters.js";
-import { legend, matrix, revisionHeading } from "./matrix.js";
-import { allFindings, leavesUndecided, reason, standing } from "./standing.js";
+import { legend, linksToFindings, matrix, revisionHeading } from "./matrix.js";
+import { failsUncompared, leavesUndecided, reason, remarks, standing } from "./standing.js";
 import { findingLinks, isPending, someNames } from "./verdicts.js";
 
 const MOST_LINKS = 3;
@@ -66,8 +66,11 @@ export function nightView(root, filters) {
     );
     redraw(summary, progress(jobs, status, Boolean(asked.after), next !== null));
     const having = (...standings) => jobs.filter((job) => standings.includes(standing(job)));
-    broken.show(having("new"), (job) => findingLinks(job.job, job.against.new, MOST_LINKS));
-    failing.show(having("uncompared"), (job) => findingLinks(job.job, allFindings(job), MOST_LINKS));
+    broken.show(jobs.filter(isBroken), (job) => findingLinks(job.job, job.against.new, MOST_LINKS));
+    failing.show(jobs.filter(failsUncompared), (job) => [
+      standing(job) === "uncompared" ? "" : `${job.status}: `,
+      linksToFindings(job),
+    ]);
     const lacking = (job) => [
       element("a", { href: jobAddress(job.job) }, lack(job)),
       findingLinks(job.job, job.against?.new ?? [], MOST_LINKS),
@@ -82,7 +85,7 @@ export function nightView(root, filters) {
       activityTable,
     );
     const empty = filtered ? "No revision matches." : "No jobs yet. Submit a model with reachline submit.";
-    redraw(grid, jobs.length ? matrix(jobs) : element("p", {}, empty));
+    redraw(grid, jobs.length ? matrix(jobs, grid.clientWidth) : element("p", {}, empty));
     redraw(
       pages,
       filters.after ? element("a", { href: address("", { ...filters, after: "" }) }, "Newest jobs") : "",
@@ -96,41 +99,52 @@ function lack({ status, error = "", undecided }) {
   return undecided ? `undecided: ${someNames(undecided)} ` : `${status}: ${error} `;
 }
 
-// Every revision is in exactly one tile.
+function isBroken({ judgement }) {
+  return judgement?.verdict === "new";
+}
+
+// Every revision is in the tile of its standing. One that has findings before or without a verdict is also in that of its findings.
 function progress(jobs, { nodes, lost, backlog }, hasNewer, hasOlder) {
   const standings = jobs.map(standing);
   const total = (wanted) => standings.filter((one) => one === wanted).length;
-  const trouble = (wanted, label, mood) => tile(number(total(wanted)), label, total(wanted) ? mood : "");
-  const ifAny = (wanted, ...look) => (total(wanted) ? trouble(wanted, ...look) : "");
+  const trouble = (many, label, mood) => tile(number(many), label, many ? mood : "");
+  const ifAny = (many, ...look) => (many ? trouble(many, ...look) : "");
+  const failing = jobs.filter(failsUncompared).length;
+  const remarked = new Set(jobs.flatMap((job) => (standing(job) === "warned" ? remarks(job.against) : [])));
   const compared = jobs.some((job) => job.against);
+  const oldModels = [...new Set(jobs.flatMap((job) => job.old_model ?? []))];
+  const missed = lost.filter(({ stopped }) => !stopped).length;
   const others = [hasNewer && "newer", hasOlder && "older"].filter(Boolean).join(" and ");
   const done = jobs.filter((job) => !isPending(job)).length;
   return [
     element("h1", {}, `${number(done)} of ${number(jobs.length)} revisions done${others ? " on this page" : ""}`),
     others ? element("p", { id: "coverage" }, `The counts and lists here leave out the ${others} jobs.`) : "",
+    oldModels.length
+      ? element("p", { id: "old-models" }, "Compared with ", element("bdi", {}, someNames(oldModels)))
+      : "",
     element("progress", { max: Math.max(1, jobs.length), value: done }),
     forecast(backlog),
     element(
       "div",
       { className: "tiles" },
-      compared ? trouble("new", "with new findings", "deadlock") : trouble("uncompared", "with findings", "deadlock"),
-      trouble("unanswered", "without a verdict", "violated"),
-      ifAny("undecided", "undecided", "violated"),
-      ifAny("cancelled", "cancelled", "violated"),
-      ifAny("unsure", "unsure", "violated"),
-      ifAny("warned", "with new warnings, grown values or no old verdict", "violated"),
-      compared ? ifAny("uncompared", "with findings, not compared", "deadlock") : "",
-      tile(number(total("fine")), compared ? "nothing new" : "ok", "ok"),
-      ifAny("partial", "ok in a part, with --only", "partial"),
-      ifAny("query", "from a query", ""),
+      compared
+        ? trouble(jobs.filter(isBroken).length, "with new findings", "deadlock")
+        : trouble(failing, "with findings", "deadlock"),
+      trouble(total("unanswered"), "without a verdict", "violated"),
+      ifAny(total("undecided"), "undecided", "violated"),
+      ifAny(total("cancelled"), "cancelled", "violated"),
+      ifAny(total("unsure"), "unsure", "violated"),
+      ifAny(total("warned"), `with ${[...remarked].join(" or ")}`, "violated"),
+      compared ? ifAny(failing, "with findings, not compared", "deadlock") : "",
+      compared
+        ? [tile(number(total("nothing_new")), "nothing new", "ok"), ifAny(total("ok"), "ok, not compared", "ok")]
+        : tile(number(total("ok")), "ok", "ok"),
+      ifAny(total("partial"), "ok in a part, with --only", "partial"),
+      ifAny(total("query"), "from a query", ""),
       tile(number(total("running")), "running"),
       tile(number(total("queued")), "queued"),
       backlog.stalled_jobs ? tile(number(backlog.stalled_jobs), "stalled in the cluster", "violated") : "",
-      tile(
-        number(nodes.length),
-        lost.length ? `nodes up, ${number(lost.length)} lost` : "nodes up",
-        lost.length ? "violated" : "",
-      ),
+      tile(number(nodes.length), missed ? `nodes up, ${number(missed)} lost` : "nodes up", missed ? "violated" : ""),
     ),
   ];
 }

@@ -12,7 +12,10 @@ export function nodesView(root) {
   return async () => {
     const { leader, catalog, down, nodes, lost, backlog, progress } = await get("status");
     const listedIn = (some) => (name) => some.some((node) => node.peer.name === name);
-    const total = (field) => number(nodes.reduce((sum, node) => sum + node[field], 0));
+    const total = (threads) => number(nodes.reduce((sum, node) => sum + threads(node), 0));
+    const busy = total((node) => node.busy_threads);
+    const working = total((node) => (node.draining ? node.busy_threads : node.threads));
+    const missed = lost.filter(({ stopped }) => !stopped).length;
     const role = (name) => (name === leader ? "leader" : catalog.includes(name) ? "catalog" : "");
     const now = { states: Number(progress.states), millis: performance.now() };
     const rate = previous && Math.max(0, ((now.states - previous.states) * 1000) / (now.millis - previous.millis));
@@ -20,13 +23,13 @@ export function nodesView(root) {
     redraw(
       tiles,
       tile(number(nodes.length), "nodes up"),
-      lost.length ? tile(number(lost.length), "lost", "deadlock") : "",
+      missed ? tile(number(missed), "lost", "deadlock") : "",
       tile(
         `${catalog.length - down.length} of ${catalog.length}`,
         "catalog members up",
         down.length ? "deadlock" : "ok",
       ),
-      tile(`${total("busy_threads")} of ${total("threads")}`, "threads busy"),
+      tile(`${busy} of ${working}`, "threads busy"),
       tile(number(backlog.running_tasks), "tasks on those threads"),
       tile(number(backlog.queued_tasks), "tasks queued"),
       tile(number(backlog.cores_wanted), "cores wanted"),
@@ -34,16 +37,17 @@ export function nodesView(root) {
     );
     const rows = [
       ...down.filter((name) => !listedIn(lost)(name)).map((name) => [rowHeading(name), alarm("catalog, down"), "", ""]),
-      ...lost.map(({ peer, lost_millis }) => [
-        rowHeading(peer.name),
-        alarm(`${role(peer.name) && "catalog, "}lost ${date(lost_millis)}`),
-        ...place(peer),
-      ]),
+      ...lost.map(({ peer, lost_millis, stopped }) => {
+        const words = `${role(peer.name) && "catalog, "}${stopped ? "stopped" : "lost"} ${date(lost_millis)}`;
+        return [rowHeading(peer.name), stopped && !role(peer.name) ? words : alarm(words), ...place(peer)];
+      }),
       ...nodes.map((node) => [
         rowHeading(node.peer.name),
         node.slow
           ? alarm(slowness(role(node.peer.name), node))
-          : [role(node.peer.name), node.draining && "draining"].filter(Boolean).join(", "),
+          : [role(node.peer.name), node.draining && (node.busy_threads ? "draining" : "takes no work")]
+              .filter(Boolean)
+              .join(", "),
         ...place(node.peer),
         node.release,
         load(node.busy_threads, node.threads, number),

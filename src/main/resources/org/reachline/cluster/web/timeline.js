@@ -1,6 +1,7 @@
 // Steps through a counterexample, with its cause beside the buttons.
 import { element, list, modelTime, number } from "./dom.js";
 import { fitColumns, lanes } from "./lanes.js";
+import { withoutCause } from "./verdicts.js";
 
 const MOST_SUSPECTS = 3;
 const MOST_REASONS = 2;
@@ -84,12 +85,13 @@ function cause(title, message, ending, suspects) {
     ...(telling && suspect.cause ? [" ", element("span", { className: "badge violated cause" }, "likely cause")] : []),
   ];
   const lines = (some, most) => list(some.map((suspect) => line(suspect, most)));
+  const namesCause = ending.some((text) => text.endsWith("<- likely cause"));
   const shortened = stuck.length > MOST_SUSPECTS || stuck.some(({ reasons }) => reasons.length > MOST_REASONS);
   return element(
     "div",
     { id: "ending" },
     element("h3", {}, title),
-    message && !stuck.length ? element("p", { id: "message" }, message) : "",
+    message && !stuck.length ? element("p", { id: "message" }, namesCause ? withoutCause(message) : message) : "",
     stuck.length ? lines(stuck.slice(0, MOST_SUSPECTS), MOST_REASONS) : list(ending),
     shortened
       ? element(

@@ -41,6 +41,10 @@ export function withStates({ states }) {
   return states === undefined ? "" : `, ${count(states, "state")}`;
 }
 
+export function statesIn(configurations) {
+  return configurations.reduce((sum, { states }) => sum + BigInt(states ?? 0), 0n);
+}
+
 function mayBeEntered({ states, entered }) {
   return states === undefined ? entered !== false : states > 0;
 }
@@ -78,6 +82,11 @@ export function propertyFailures({ properties = [] }) {
     .filter(({ holds }) => !holds)
     .flatMap((property) => [property, ...(property.further ?? [])])
     .map((failure) => ({ ...failure, finding: findingName({ ...failure, property: failure.name }) }));
+}
+
+// Shortens a failure's message where its counterexample gives the cause.
+export function withoutCause(message) {
+  return message.split(". Likely cause")[0];
 }
 
 // Returns a configuration's findings, given the names of all the properties' failures.
@@ -161,7 +170,7 @@ function judge(configuration, context) {
   return { kind: needsALook(finding, against) ? kind : "known", sign: VERDICTS[kind].sign, words, finding };
 }
 
-export function findingLinks(job, findings, most = Infinity, mood = "deadlock") {
+export function findingLinks(job, findings, most = Infinity, mood = "deadlock", total = findings.length) {
   const links = findings
     .slice(0, most)
     .map((finding) =>
@@ -171,6 +180,6 @@ export function findingLinks(job, findings, most = Infinity, mood = "deadlock") 
     "span",
     { className: "badges" },
     links,
-    findings.length > most ? `and ${findings.length - most} more` : "",
+    total > links.length ? `and ${number(total - links.length)} more` : "",
   );
 }

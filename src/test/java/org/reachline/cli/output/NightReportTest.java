@@ -70,6 +70,7 @@ class NightReportTest {
                 model,
                 owner,
                 null,
+                null,
                 Status.DECIDED,
                 submittedMillis,
                 endedMillis,

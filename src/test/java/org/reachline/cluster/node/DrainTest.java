@@ -74,6 +74,19 @@ class DrainTest {
     }
 
     @Test
+    void aNodeThatIsToldToEndIsListedAsStoppedAndOneThatIsKilledAsLost() {
+        Simulation cluster = Simulation.settled(5);
+        cluster.nodes.get(3).stop();
+        cluster.time.pass(20_000);
+        cluster.nodes.get(4).kill();
+        cluster.time.pass(20_000);
+
+        assertThat(cluster.ask(ClientRequestHandler::status).lost())
+                .extracting(ClusterStatus.LostNode::stopped)
+                .containsExactly(true, false);
+    }
+
+    @Test
     void theLastNodeIsNotDrainedThoughTheOthersHaveYetToHearOfTheirDrains() {
         Simulation cluster = Simulation.settled(3);
         List<String> names =

@@ -125,6 +125,18 @@ class JobAccountingTest {
         assertThat(forecastMillis).isCloseTo(cluster.time.nowMillis() - fromMillis, withinPercentage(20));
     }
 
+    @Test
+    void theEndIsUnknownOnceAJobIsUnlikeAllThatHaveEnded() {
+        submit(SimulatedTask.composition(0, 900));
+        cluster.time.pass(30_000);
+        assertThat(backlog().secondsLeft()).isNull();
+
+        IntStream.range(1, 9).forEach(id -> submit(SimulatedTask.composition(id, 10)));
+        cluster.time.pass(120_000);
+        assertThat(backlog().runningJobs()).isOne();
+        assertThat(backlog().secondsLeft()).isNull();
+    }
+
     private SimulatedClient submit(SimulatedTask task) {
         return cluster.submit("ann", CheckOptions.DEFAULT, List.of(task));
     }

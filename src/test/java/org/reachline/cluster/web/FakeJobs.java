@@ -164,12 +164,12 @@ final class FakeJobs implements JobService {
                 submissions.containsKey(job) && submissions.get(job).sources().holdQuery();
         EndRecord end = new EndRecord(
                 result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result, null)), 0, JudgingRules.CURRENT);
-        Packed contents = submissions.containsKey(job)
-                ? PackedSources.of(submissions.get(job).sources())
-                        .parts()
-                        .getFirst()
-                        .content()
-                : null;
+        List<Packed> parts = submissions.containsKey(job)
+                ? PackedSources.of(submissions.get(job).sources()).parts().stream()
+                        .map(SourcePart::content)
+                        .toList()
+                : List.of();
+        Packed contents = parts.isEmpty() ? null : parts.getFirst();
         return new JobView(
                         job,
                         result.model(),
@@ -177,8 +177,11 @@ final class FakeJobs implements JobService {
                         0,
                         query,
                         contents,
+                        contents == null
+                                ? null
+                                : PackedSources.startOfOldModel(contents, parts).orElse(null),
                         result.status(),
-                        Progress.NONE,
+                        result instanceof Result.Pending pending ? pending.progress() : Progress.NONE,
                         end,
                         List.of(),
                         null,
@@ -200,12 +203,32 @@ final class FakeJobs implements JobService {
                 List.of(NODE.name(), "lost"),
                 List.of("lost"),
                 List.of(),
-                List.of(new ClusterStatus.NodeStatus(
-                        NODE, "1.2+abc", 4, 7, 4L << 30, 1L << 30, 9L << 30, 20, true, false)),
-                List.of(new ClusterStatus.LostNode(new Peer("killed", "127.0.0.1", 7002, "rack"), 0)),
-                new ClusterStatus.Backlog(0, 0, results.size(), 0, 0, 0, null, 0),
+                List.of(
+                        new ClusterStatus.NodeStatus(
+                                NODE, "1.2+abc", 4, 7, 4L << 30, 1L << 30, 9L << 30, 20, true, false),
+                        new ClusterStatus.NodeStatus(
+                                new Peer("spare", "127.0.0.1", 7006, "rack"),
+                                "1.2+abc",
+                                2,
+                                0,
+                                4L << 30,
+                                0,
+                                9L << 30,
+                                100,
+                                false,
+                                true)),
+                List.of(
+                        new ClusterStatus.LostNode(new Peer("killed", "127.0.0.1", 7002, "rack"), 0, false),
+                        new ClusterStatus.LostNode(new Peer("retired", "127.0.0.1", 7004, "rack"), 0, true)),
+                new ClusterStatus.Backlog(0, runningJobs(), results.size(), 0, 0, 0, null, 0),
                 Progress.NONE,
                 List.of()));
+    }
+
+    private int runningJobs() {
+        return (int) results.values().stream()
+                .filter(result -> result.status() == Status.RUNNING)
+                .count();
     }
 
     @Override

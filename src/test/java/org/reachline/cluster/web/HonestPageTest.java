@@ -1,5 +1,6 @@
 package org.reachline.cluster.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,11 +18,16 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.check.Undecided;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.Token;
 import org.reachline.cluster.export.GraphService;
@@ -29,10 +35,12 @@ import org.reachline.cluster.local.LocalChecker;
 import org.reachline.decide.Decider;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
+import org.reachline.model.Location;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.store.Store;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.testing.Comparisons;
@@ -270,6 +278,156 @@ class HonestPageTest {
 
         assertThat(box.getDomProperty("scrollWidth")).isEqualTo(box.getDomProperty("clientWidth"));
         assertThat(browser.findElements(By.cssSelector(".timeline thead th"))).hasSizeGreaterThan(4);
+    }
+
+    @Test
+    void aRunningJobsFailuresAreCountedNeedAttentionAndAreLinked() {
+        add("job", Models.sources(PRESS));
+        List<String> names =
+                IntStream.range(0, 40).mapToObj(mode -> "deadlock in M" + mode).toList();
+        Progress progress = Progress.NONE.withVerdicts(new VerdictsSoFar(3, 140, 7, List.of(), names));
+        jobs.results.put("job", new Result.Pending("job.tnces", "job", Status.RUNNING, progress));
+
+        open("?attention=1");
+        assertThat(find(".tiles").getText()).contains("1\nwith findings", "1\nrunning");
+        assertThat(find("#forecast").getText()).startsWith("The end of the cluster's last job is unknown");
+        assertThat(find(".failing").getText()).contains("running:", "deadlock in M0", "and 137 more");
+
+        find(".failing a.badge").click();
+        assertThat(find("#verdict").getText()).isEqualTo("running, 140 failed");
+        assertThat(find("#so-far").getText()).contains("deadlock in M39", "and 100 more", "of deadlock in M0 is shown");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FAILED", "CANCELLED"})
+    void theFindingsOfAJobWithoutAVerdictAreListedAndLeadToTheirTraces(Status status) {
+        add("job", Models.sources(Models.PUSHER));
+        List<Counterexample> found = Findings.counterexamples(jobs.results.get("job"));
+        jobs.results.put("job", new Result.Unanswered("job.tnces", "job", status, "it has ended", found));
+
+        open("");
+        assertThat(find(".tiles").getText()).contains("1\nwith findings");
+
+        find(".failing a.badge").click();
+        assertThat(find("#caption").getText()).startsWith("Step 7 of 7");
+        assertThat(find("#verdict").getText()).startsWith(status.word() + ", 1 failed");
+    }
+
+    @Test
+    void aRevisionLeadsWithItsVerdictAndManyOpenOnesStayInABox() {
+        add("fine", Models.sources(PRESS));
+        add("job", Models.sources(PRESS));
+        Result.Complete counted = (Result.Complete) jobs.results.get("job");
+        List<Undecided> open = IntStream.range(0, 300)
+                .mapToObj(number -> new Undecided("p" + number, "Cell", Location.NONE, "memory is short"))
+                .toList();
+        jobs.results.put("job", counted.with(counted.properties(), open, null));
+
+        open("jobs/fine");
+        assertThat(find("#verdict").getText()).isEqualTo("ok");
+
+        open("jobs/job");
+        assertThat(find("#verdict").getText()).isEqualTo("300 verdicts undecided");
+        find(".properties.open");
+        assertThat(find("main").getRect().height).isLessThan(2_000);
+    }
+
+    @Test
+    void anAcceptedChangeIsNamedBesideItsOldModelAndOnlyWhatWasComparedHasNothingNew() {
+        Sources loosened = Models.sources(PRESS.replace("within 40", "within 50"));
+        Sources old = new Sources("main/line.tnces", Map.of("main/line.tnces", PRESS.getBytes(UTF_8)));
+        add("job", loosened.asking(loosened.asked().accepting(List.of("reply"))).withAgainst(old));
+        add("alone", Models.sources(PRESS));
+
+        open("");
+        assertThat(find(".matrix tr:has([href*='jobs/job']) .status").getText()).isEqualTo("accepted changes");
+        assertThat(find(".tiles").getText())
+                .contains("1\nwith accepted changes\n", "0\nnothing new", "1\nok, not compared");
+        assertThat(find("#old-models").getText()).isEqualTo("Compared with main/line.tnces");
+
+        open("jobs/job");
+        assertThat(find("#old-model").getText()).isEqualTo("Compared with main/line.tnces");
+    }
+
+    @Test
+    void neitherADrainedNodesThreadsNorAStoppedNodeAreCounted() {
+        open("nodes");
+
+        assertThat(find(".nodes").getText()).contains("takes no work", "stopped 1970");
+        assertThat(find(".tiles").getText()).contains("1\nlost", "4 of 4\nthreads busy");
+    }
+
+    @Test
+    void aQueryShowsTheTraceToAStateThatSatisfiesIt() {
+        add("job", Models.sources(Models.PUSHER).withQuery("in Slow"));
+
+        open("jobs/job");
+
+        assertThat(find("#caption").getText()).contains("in Slow: switch derate");
+        assertThat(find("#ending").getText()).startsWith("A state that satisfies the query");
+    }
+
+    @Test
+    void allMarksAndAnswersOfAMixedNightAreOnTheScreen() {
+        for (String line : List.of("Bottling", "Packing")) {
+            String modes = IntStream.range(0, 40)
+                    .mapToObj(mode -> "configuration %1$s%2$d { instance l : L }  switch s%2$d : %1$s%2$d -> %1$s%3$d\n"
+                            .formatted(line, mode, (mode + 1) % 40))
+                    .collect(Collectors.joining());
+            Sources sources = Models.sources(
+                    "module L { place a = 1  transition t : a[1, inf] -> a }  initial " + line + "0\n" + modes);
+            add("revisions-of-tonight-" + line + "-1", sources);
+            add("revisions-of-tonight-" + line + "-2", sources);
+        }
+        add("failing", Models.sources(Models.PUSHER));
+        add("query", Models.sources(Models.PUSHER).withQuery("in Slow"));
+
+        open("");
+        find(".matrix .answer");
+
+        assertThat(browser.executeScript("""
+                        const edge = document.querySelector('.tall').getBoundingClientRect().right;
+                        return [...document.querySelectorAll('.matrix :is(.mark, .badge)')]
+                          .filter(node => node.getBoundingClientRect().right > edge).length
+                        """)).isEqualTo(0L);
+    }
+
+    @Test
+    void laterStepsAreNotFaded() {
+        add("job", Models.sources(Models.PUSHER));
+
+        open("jobs/job?finding=deadlock&step=0");
+
+        assertThat(find(".timeline .later").getCssValue("opacity")).isEqualTo("1");
+    }
+
+    @Test
+    void theNightAndTheRevisionAgreeOnTheStatesOfAPart() {
+        Sources pusher = Models.sources(Models.PUSHER);
+        add("job", pusher.asking(pusher.asked().confinedTo(List.of("Slow"))));
+
+        open("");
+        assertThat(find(".matrix td.number").getText()).isEqualTo("4");
+
+        open("jobs/job");
+        assertThat(find("#status").getText()).contains("4 states in what --only selects (the whole model has 8 states");
+    }
+
+    @Test
+    void aLiveFailureGivesItsCauseOnce() {
+        add("job", Models.sources("""
+                module Gate { input event go  place idle = 1, waiting  transition start : idle[1, inf] -> waiting
+                  transition pass : waiting -> idle on go }
+                module Drive { output event go = run  place ready = 1, stuck
+                  transition jam : ready -> stuck  transition run : ready[5, inf] -> ready }
+                configuration Night { instance gate : Gate  instance drive : Drive  connect drive.go -> gate.go
+                  property moves : live gate.pass }
+                """));
+
+        open("jobs/job?finding=moves");
+        find("#ending");
+
+        assertThat(find("main").getText()).containsOnlyOnce("no transition takes from drive.stuck");
     }
 
     private void add(String job, Sources sources) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.testing.KnownIssue;
 
 /** Each element, attribute, parameter and connection of a network counts as it does in 4diac and FORTE, or is refused. */
 class BlockWiringTest {
@@ -167,6 +168,37 @@ class BlockWiringTest {
 
         assertThat(commands.check(0, top.wire("Event", "GO wait.STOP").write(folder, "fbt")))
                 .contains("Top.wait may be stopped", "FORTE misses");
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a timer has one clock, and FORTE would let the missed start run beside a later one",
+            failsWith = "as on FORTE")
+    void aTimerThatIsStoppedAtOnceStillExpires() throws IOException {
+        Path top = new BlockXml("Top")
+                .in("INIT")
+                .block("wait", "E_DELAY", "DT=T#20ms")
+                .block("a", "Part")
+                .wire("Event", "INIT wait.START", "INIT wait.STOP", "wait.EO a.GO")
+                .write(folder, "fbt");
+
+        assertThat(commands.holds("EF Top.a.N >= 1", top)).as("as on FORTE").isTrue();
+    }
+
+    @Test
+    void whatOtherEditorsOnlyDrawIsPassedOver() throws IOException {
+        Path top = new BlockXml("Top")
+                .in("INIT")
+                .block("a", "Part")
+                .wire("Event", "INIT a.GO")
+                .write(folder, "fbt");
+        Files.writeString(
+                top,
+                Files.readString(top)
+                        .replace("<FB ", "<Input Name='INIT'><Position><X>1</X></Position></Input><FB ID='1' x='2' ")
+                        .replace("'a.GO'/>", "'a.GO' dx1='3'><AvoidsNodes>false</AvoidsNodes><Points/></Connection>"));
+
+        assertThat(commands.holds("AX Top.a.N == 14", top)).isTrue();
     }
 
     @Test

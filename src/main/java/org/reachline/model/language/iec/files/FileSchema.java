@@ -15,10 +15,13 @@ import org.reachline.model.language.diagnostic.Spelling;
  * here: it might have changed what the controller does.
  */
 public final class FileSchema {
-    /** Elements that only describe, draw or connect devices, with all that is in them. */
+    /**
+     * Elements that only describe, draw or connect devices, with all that is in them. The few of the kind Attribute that count are
+     * read with their element. Users may declare others, which no runtime gets.
+     */
     private static final Set<String> DESCRIPTIONS = words("""
-            Identification VersionInfo Compiler Service OriginalSource Comment Group Segment Link
-            BendPoints EndpointCoordinate Frame""");
+            Identification VersionInfo Compiler Service OriginalSource Comment Group Segment Link Attribute
+            BendPoints EndpointCoordinate Frame Input Output AvoidsNodes Points""");
 
     /** Attributes that only describe or draw, on any element. They are in lower case. */
     private static final Set<String> DECORATIONS = words("""
@@ -68,8 +71,7 @@ public final class FileSchema {
         {"Application", "Name", "SubAppNetwork|FBNetwork"},
         {"Device", "Name Type", "Parameter* Resource* FBNetwork"},
         {"Resource", "Name Type", "Parameter* FBNetwork"},
-        {"Mapping", "From To", ""},
-        {"Attribute", "Name Type Value", ""}
+        {"Mapping", "From To", ""}
     });
 
     /** @param children the entry of each tag in its row */
@@ -94,9 +96,7 @@ public final class FileSchema {
             if (DESCRIPTIONS.contains(child.tag())) {
                 continue;
             }
-            // The few that count are read with their element. Users may declare others, which no runtime gets.
-            String entry =
-                    child.tag().equals("Attribute") ? "*" : rule.children().get(child.tag());
+            String entry = rule.children().get(child.tag());
             if (entry == null) {
                 throw child.unsupported("the element %s within %s".formatted(child.tag(), element.tag()));
             } else if (!entry.endsWith("*") && !seen.add(entry)) {

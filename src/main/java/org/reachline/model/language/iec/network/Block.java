@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.DataType;
 import org.reachline.model.language.iec.st.Variable;
 
 /**
@@ -112,6 +113,15 @@ public final class Block {
         return kind == Kind.SIMPLE && !BuiltInTypes.hasBody(definition)
                 ? BuiltInTypes.functionOf(type)
                 : Optional.empty();
+    }
+
+    /** Returns the type that the user has chosen for its ANY variables, as 4diac asks for an F_MOVE. */
+    Optional<DataType> givenType() {
+        return instance.all("Attribute").stream()
+                .filter(attribute -> attribute.get("Name").equals("DataType"))
+                .map(attribute -> DataType.named(attribute.get("Value")))
+                .filter(given -> !given.isGeneric())
+                .findFirst();
     }
 
     /** Whether it runs algorithms of its own. */

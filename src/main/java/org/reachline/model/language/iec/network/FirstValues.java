@@ -1,5 +1,7 @@
 package org.reachline.model.language.iec.network;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Multimaps;
 import java.util.List;
 import java.util.Map;
@@ -17,14 +19,16 @@ final class FirstValues {
 
     /** Takes the source of each connection between blocks, by its destination. */
     static void set(Map<Pin, Pin> wires) {
-        Multimaps.index(wires.keySet(), wires::get).asMap().forEach((source, destinations) -> {
-            Variable carrier = source.block().sent.get(source.key());
-            if (carrier != null
-                    && carrier.declared().isGeneric()
-                    && carrier.cells().size() == 1) {
-                carrier.cells().getFirst().initial = of(carrier, List.copyOf(destinations));
-            }
-        });
+        Multimaps.index(wires.keySet(), pin -> requireNonNull(wires.get(pin)))
+                .asMap()
+                .forEach((source, destinations) -> {
+                    Variable carrier = source.block().sent.get(source.key());
+                    if (carrier != null
+                            && carrier.declared().isGeneric()
+                            && carrier.cells().size() == 1) {
+                        carrier.cells().getFirst().initial = of(carrier, List.copyOf(destinations));
+                    }
+                });
     }
 
     private static StValue of(Variable carrier, List<Pin> destinations) {

@@ -1,14 +1,12 @@
 package org.reachline.model.language.iec.network;
 
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
-import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.DataType;
 import org.reachline.model.language.iec.st.StValue;
@@ -36,9 +34,6 @@ final class GenericTypes {
     /** The pin of a subapplication from which an input has its first value. */
     private final Map<Pin, Pin> valued;
 
-    /** The blocks that the user has given a type. */
-    private final Set<Block> configured = new HashSet<>();
-
     private final LimitedTotal steps = new LimitedTotal(Limit.ELEMENTS);
 
     GenericTypes(List<Block> all, Map<Pin, Pin> wires, Map<Pin, Pin> valued) {
@@ -50,15 +45,8 @@ final class GenericTypes {
     }
 
     void resolve() {
-        // 4diac gives F_MOVE its type in this way.
         for (Block block : blocks) {
-            for (XmlNode attribute : block.instance.all("Attribute")) {
-                if (attribute.get("Name").equals("DataType")) {
-                    generic(block.variables)
-                            .forEach(variable -> give(variable, DataType.named(attribute.get("Value"))));
-                    configured.add(block);
-                }
-            }
+            block.givenType().ifPresent(type -> generic(block.variables).forEach(variable -> give(variable, type)));
         }
         while (flowForward() || takeFromConsumers() || takeFromNeighbours()) {
             steps.spend(blocks.size(), blocks.getFirst().instance.location());
@@ -69,7 +57,7 @@ final class GenericTypes {
     private boolean flowForward() {
         boolean changed = false;
         for (Block block : blocks) {
-            if (configured.contains(block)) {
+            if (block.givenType().isPresent()) {
                 continue;
             }
             for (String key : block.variables.keySet()) {
@@ -154,7 +142,8 @@ final class GenericTypes {
             boolean scalesTime = DataType.TIME.equals(common) && (function.equals("MUL") || function.equals("DIV"));
             if (!type.isTracked() || type.isGeneric() || scalesTime || type.equals(common)) {
                 continue;
-            } else if (common != null
+            }
+            if (common != null
                     && (CHOOSING.contains(function) || COMPETING.contains(function))
                     && feedsGenericInput(block)) {
                 throw block.instance.unsupported("%s, whose result is now %s and now %s; give its inputs one type"

@@ -76,7 +76,8 @@ class CutOffSourcesTest {
     @MethodSource("seeds")
     void theResultMayBeMoreOpenButNeverDifferent(int seed) {
         Random random = new Random(31L * seed + 7);
-        ParsedModel parsed = DecidingDriverTest.parse(withRules(RandomStationLines.text(seed), random));
+        ParsedModel parsed =
+                DecidingDriverTest.parse(withRules(withSideModes(RandomStationLines.text(seed), random), random));
         List<Decisions> moments = momentsOfDeciders(parsed);
         ExactAnswer exact =
                 new ExactAnswer(parsed, (Result.Complete) check(parsed, moments.getFirst(), false, 0, random));
@@ -92,9 +93,33 @@ class CutOffSourcesTest {
         }
     }
 
+    /** Adds a mode with warnings that may or may not be entered, or two without a fair path. The lines seldom have either. */
+    private static String withSideModes(String text, Random random) {
+        return text
+                + switch (random.nextInt(3)) {
+                    case 0 -> """
+                    module Door { place shut = 1, open  transition rattle : shut[1, 2] -> shut }
+                    module Spare { place idle = 1, jam  transition rest : idle[1, 1] -> idle  transition clear : jam -> idle
+                      property clears : jam leads to idle }
+                    configuration Gate { instance door : Door }
+                    configuration Locked { instance spare : Spare }
+                    switch aside : C0 -> Gate
+                    switch through : Gate -> Locked when door.%s
+                    """.formatted(random.nextBoolean() ? "shut" : "open");
+                    case 1 -> """
+                    module Feeder { place ready = 1  transition slip : ready[1, 1] -> ready  rare slip }
+                    configuration Slips { instance feeder : Feeder }
+                    configuration Slides { instance slider : Feeder }
+                    switch slip : C0 -> Slips
+                    switch slide : C0 -> Slides
+                    """;
+                    default -> "";
+                };
+    }
+
     private static String withRules(String text, Random random) {
         StringBuilder rules = new StringBuilder(text);
-        List<String> modes = Stream.of("C0", "C1", "C2")
+        List<String> modes = Stream.of("C0", "C1", "C2", "Gate", "Locked", "Slips", "Slides")
                 .filter(mode -> text.contains("configuration " + mode))
                 .toList();
         WARNINGS.stream().filter(_ -> random.nextInt(3) == 0).forEach(kind -> rules.append("deny " + kind + "\n"));

@@ -55,6 +55,17 @@ class OpenAnswersTest {
     }
 
     @Test
+    void aDeniedWarningOfAModeThatMayNotBeEnteredIsUndecided() {
+        Board board = boardOf(PRESS.replace("RAIN", "0") + "allow vacuous_property in Dry\n");
+        board.open().stream()
+                .filter(question -> !(question instanceof Question.NeverEntered))
+                .forEach(question -> board.pass(question, new Ruling.Passed("by hand")));
+
+        assertThat(Findings.of(decided(board))).isEmpty();
+        assertThat(decided(board).undecidedNames()).contains("vacuous_property in Other");
+    }
+
+    @Test
     void aTriggerThatIsOpenWhereTheWarningIsAllowedLeavesItUndecidedElsewhere() {
         Board board = boardOf(NEVER_WET);
         board.sawEntered(1);

@@ -11,3 +11,5 @@ Cases `gates-N41-cancel-loses-shown-passes` and `record-two-kills-fail-limited-j
 
 Two smaller gaps went with it. The verdicts' notes now have a version of their own, so only an upgrade that mends a rule drops them (`ShownVerdictsTest.verdictsOutlast…`).
 And the leader notes a job's cost whenever that has grown by 30 s and a tenth, so that no more is forgotten when its driver is lost too (`JobAccountingTest.theCostOutlastsAPowerCut`).
+At first each such note was a write of its own, which made a simulated heavy night miss its bound (164.6 s for 163.9). With one write for all jobs every 10 s, another night missed it (124.7 for 124.0).
+So the costs now go with the write that the ledger's clock makes every 5 s in any case. Those nights have little margin, and each write draws from their seed, so the misses may have been chance.

@@ -255,7 +255,7 @@ public final class JobLedger {
     public void forgetOldJobs(Duration retention) {
         uptime.advance();
         if (!entries.isEmpty()) {
-            uptime.store(ended.size() < entries.size(), retention);
+            uptime.store(ended.size() < entries.size(), retention, notes::takeCosts);
         }
         Set<String> deletes = new HashSet<>();
         for (LedgerEntry entry :

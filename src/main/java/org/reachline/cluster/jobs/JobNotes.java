@@ -6,6 +6,7 @@ import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,7 @@ public final class JobNotes {
     private final Catalog.Lead lead;
     private final Table<String, String, Brief> notes = TreeBasedTable.create();
     private final Set<String> spentEarlier;
+    private final Map<String, JobCost> unwrittenCosts = new HashMap<>();
 
     /** The runs whose answers are not yet durable. The catalog's thread takes them out. */
     private final Multiset<String> beingAnswered = ConcurrentHashMultiset.create();
@@ -111,8 +113,21 @@ public final class JobNotes {
         return !spentEarlier.contains(job);
     }
 
+    /** It goes with the next write of the {@link UptimeClock}, so that a night's costs hold up no checkpoint and no result. */
     public void keepCost(String job, JobCost cost) {
-        var _ = put(job, COST, new Note(0, Protocols.VERSION, Cbor.write(cost)));
+        unwrittenCosts.put(job, cost);
+    }
+
+    /** Returns the entries of the costs that are to be written. */
+    Map<String, byte[]> takeCosts() {
+        Map<String, byte[]> puts = new HashMap<>();
+        unwrittenCosts.forEach((job, cost) -> {
+            Note note = new Note(0, Protocols.VERSION, Cbor.write(cost));
+            notes.put(job, COST, Brief.of(note));
+            puts.put(keyOf(job, COST), Records.write(note));
+        });
+        unwrittenCosts.clear();
+        return puts;
     }
 
     public Optional<JobCost> cost(String job) {
@@ -254,6 +269,7 @@ public final class JobNotes {
     }
 
     public void forget(String job) {
+        unwrittenCosts.remove(job);
         Set<String> keys =
                 notes.row(job).keySet().stream().map(name -> keyOf(job, name)).collect(Collectors.toSet());
         if (!keys.isEmpty()) {

@@ -1,8 +1,10 @@
 package org.reachline.cluster.jobs;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 
@@ -61,14 +63,18 @@ final class UptimeClock {
     /**
      * Stores the reading from time to time. What a change of leader loses is then little beside the retention, and beside
      * the ages of the open jobs if there are any.
+     *
+     * @param alongside gives further entries for the same write
      */
-    void store(boolean hasOpenJobs, Duration retention) {
+    void store(boolean hasOpenJobs, Duration retention, Supplier<Map<String, byte[]>> alongside) {
         long periodMillis = Math.min(
                 hasOpenJobs ? BUSY_PERIOD_MILLIS : IDLE_PERIOD_MILLIS,
                 retention.toMillis() / LEAST_STORES_IN_RETENTION);
         if (uptimeMillis - storedMillis >= periodMillis) {
             storedMillis = uptimeMillis;
-            var _ = lead.write(Map.of(KEY, Records.write(storedMillis)), Set.of());
+            Map<String, byte[]> puts = new HashMap<>(alongside.get());
+            puts.put(KEY, Records.write(storedMillis));
+            var _ = lead.write(puts, Set.of());
         }
     }
 }

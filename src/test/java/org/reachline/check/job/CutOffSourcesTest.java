@@ -44,6 +44,10 @@ import org.reachline.proof.RandomStationLines;
 @Timeout(300)
 class CutOffSourcesTest {
     private static final int CUTS = 12;
+
+    /** The monitors of required events multiply a line's states. */
+    private static final int MOST_STATES = 200_000;
+
     private static final List<String> WARNINGS = List.of(
             "vacuous_property",
             "never_fires",
@@ -149,7 +153,8 @@ class CutOffSourcesTest {
             public TaskRun start(byte[] task, CheckOptions options) {
                 return count(
                         outcomes.computeIfAbsent(
-                                ByteBuffer.wrap(task), _ -> ExchangedClaimsTest.judged(CanonicalTask.decode(task))),
+                                ByteBuffer.wrap(task),
+                                _ -> ExchangedClaimsTest.judged(CanonicalTask.decode(task), MOST_STATES)),
                         loss,
                         random);
             }

@@ -365,10 +365,14 @@ final class ExchangedClaimsTest {
     }
 
     static Outcome judged(Task task) {
+        return judged(task, RandomModels.STATE_LIMIT);
+    }
+
+    static Outcome judged(Task task, int mostStates) {
         State[] entries = task.entries().stream()
                 .map(entry -> State.declared(task.model(), entry))
                 .toArray(State[]::new);
-        return PlainExplorer.explore(task, RandomModels.STATE_LIMIT)
+        return PlainExplorer.explore(task, mostStates)
                 .withVerdicts(ClaimJudge.judge(task, new InterpretedSets(new Interpreter(task.model()), entries)));
     }
 }

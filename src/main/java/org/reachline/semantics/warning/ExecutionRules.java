@@ -16,7 +16,7 @@ final class ExecutionRules {
             "function blocks run by the rules of 4diac FORTE 3: one queue, first in first out; "
                     + "a reaction takes no time, and no input comes during one; timers that are due together expire in any order";
     private static final String EARLY_STOP =
-            "%s may be stopped or restarted in the reaction that starts it; that cancels it here, but FORTE misses it and lets the first start expire";
+            " may be stopped or restarted in the reaction that starts it; that cancels it here, but FORTE misses it and lets the first start expire";
 
     private ExecutionRules() {}
 
@@ -43,7 +43,7 @@ final class ExecutionRules {
                             .map(net.transitions()::get)
                             .forEach(transition -> ReactionNames.stoppedEarly(transition.name())
                                     .ifPresent(timer ->
-                                            add(bySubject, timer, transition.location(), EARLY_STOP.formatted(timer))));
+                                            add(bySubject, timer, transition.location(), timer + EARLY_STOP)));
                 }
             }
         }

@@ -27,7 +27,7 @@ final class PinTypes {
 
     /** Copies of a type's file may differ, so its name is not enough. */
     static boolean areOfOneType(Block adapter, Block other) {
-        return adapter.definition == other.definition
+        return adapter.definition.location().equals(other.definition.location())
                 || (adapter.type.equals(other.type)
                         && outline(adapter.definition).equals(outline(other.definition)));
     }

@@ -124,13 +124,13 @@ public final class SystemFile {
         XmlNode top = chosen.size() == 1 ? chosen.getFirst() : system;
         if (used.isEmpty()
                 && chosen.stream().flatMap(ResourceNetwork::partsOf).findAny().isEmpty()) {
-            throw top.error("the %s has no function block".formatted(top == system ? "system" : "application"));
+            throw top.error("the %s has no function block".formatted(chosen.size() != 1 ? "system" : "application"));
         }
         return used.keySet().stream()
                 .findFirst()
                 .map(key -> new ResourceNetwork(
                                 requireNonNull(resources.get(key)), mappings.getOrDefault(key, List.of()), chosen)
                         .deployment(top))
-                .orElseGet(() -> Deployment.alone(top == system ? ResourceNetwork.application(system, chosen) : top));
+                .orElseGet(() -> Deployment.alone(chosen.size() != 1 ? ResourceNetwork.application(system, chosen) : top));
     }
 }

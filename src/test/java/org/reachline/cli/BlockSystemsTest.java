@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.testing.KnownIssue;
 
 /** A system runs as 4diac deploys it, and a folder leaves no part of one unchecked. */
 class BlockSystemsTest {
@@ -96,6 +97,35 @@ class BlockSystemsTest {
                 .write(project, "sub");
         assertThat(commands.holds("AX AG (Part.one.N == 9 and Part.two.N == 0)", part))
                 .isTrue();
+    }
+
+    @Test
+    void theResourceStartsFirstAndOtherRestartsInAnyOrder() throws IOException {
+        assertThat(commands.holds("EX Plant.A.one.N == 6 and EX Plant.A.one.N == 9", racingRestarts(2)))
+                .isTrue();
+
+        BlockXml first = step("one").block("r", "E_RESTART").wire("Event", "r.COLD one.GO");
+        Path file = system(first, step("two"), started("A.one.INIT"), BOTH + "<Mapping From='A.r' To='Plc.R'/>");
+        assertThat(commands.holds("AX Plant.A.one.N == 6", file)).isTrue();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "the orders of the start are tried one by one, so their number has a limit",
+            failsWith = "both orders")
+    void andSoDoSeven() throws IOException {
+        assertThat(commands.holds("EX Plant.A.one.N == 6 and EX Plant.A.one.N >= 7", racingRestarts(7)))
+                .as("both orders")
+                .isTrue();
+    }
+
+    private Path racingRestarts(int count) throws IOException {
+        BlockXml first = step("one");
+        for (int number = 0; number < count; number++) {
+            first.block("r" + number, "E_RESTART")
+                    .wire("Event", "r%s.COLD one.%s".formatted(number, number == 0 ? "INIT" : "GO"));
+        }
+        return system(first, step("two"), new BlockXml(""), "");
     }
 
     @Test

@@ -42,8 +42,8 @@ final class ExecutionRules {
                     instance.transitions().stream()
                             .map(net.transitions()::get)
                             .forEach(transition -> ReactionNames.stoppedEarly(transition.name())
-                                    .ifPresent(timer ->
-                                            add(bySubject, timer, transition.location(), timer + EARLY_STOP)));
+                                    .ifPresent(
+                                            timer -> add(bySubject, timer, transition.location(), timer + EARLY_STOP)));
                 }
             }
         }

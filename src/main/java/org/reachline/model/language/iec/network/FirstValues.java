@@ -23,7 +23,8 @@ final class FirstValues {
                 .asMap()
                 .forEach((source, destinations) -> {
                     Variable carrier = source.block().sent.get(source.key());
-                    if (carrier != null && source.block().givenType().isEmpty()
+                    if (carrier != null
+                            && source.block().givenType().isEmpty()
                             && carrier.declared().isGeneric()
                             && carrier.cells().size() == 1) {
                         carrier.cells().getFirst().initial = of(carrier, List.copyOf(destinations));

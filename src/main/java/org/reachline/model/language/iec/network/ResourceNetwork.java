@@ -93,7 +93,7 @@ final class ResourceNetwork {
                     .filter(path -> !mapped.contains(path))
                     .forEach(unmapped::add);
         }
-        parts.addAll(own);
+        parts.addAll(0, own);
         parts.addAll(furtherConnections());
         return new Deployment(application(top, parts), order, unmapped);
     }

@@ -131,6 +131,7 @@ public final class SystemFile {
                 .map(key -> new ResourceNetwork(
                                 requireNonNull(resources.get(key)), mappings.getOrDefault(key, List.of()), chosen)
                         .deployment(top))
-                .orElseGet(() -> Deployment.alone(chosen.size() != 1 ? ResourceNetwork.application(system, chosen) : top));
+                .orElseGet(
+                        () -> Deployment.alone(chosen.size() != 1 ? ResourceNetwork.application(system, chosen) : top));
     }
 }

@@ -54,7 +54,7 @@ abstract class CaseSearch {
     /** An integer without a range may take so many values. */
     CaseSearch(Controller controller, Collection<Cell> observed, int mostValues) {
         this.mostValues = mostValues;
-        start = new CaseTree(new Cause.Start(), controller.boundary(), budget);
+        start = new CaseTree(IndependentParts.startOf(controller), controller.boundary(), budget);
         causes = IndependentParts.of(controller);
         parts = causes.stream()
                 .map(part -> part.stream()

@@ -1,6 +1,7 @@
 package org.reachline.model.language.iec.run;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.iec.network.Block;
 import org.reachline.model.language.iec.network.ControllerInterface;
+import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.CellStore;
 import org.reachline.model.language.iec.st.RuntimeFault;
@@ -28,7 +30,7 @@ final class CaseTree {
     private final CaseBudget budget;
     private final Node root = new Node();
 
-    /** The values that the cell of a choice between timers may have, by how many are left. */
+    /** The values that the cell of each choice of an order may have. */
     private final Map<Cell, List<StValue>> orders = new HashMap<>();
 
     /** It tests a cell, or is a leaf, or has not been run yet. */
@@ -109,8 +111,13 @@ final class CaseTree {
         try {
             if (cause instanceof Cause.Arrival arrival) {
                 reaction.receive(arrival.event());
-            } else if (cause instanceof Cause.Start) {
-                boundary.atStart.forEach(reaction::receive);
+            } else if (cause instanceof Cause.Start start) {
+                List<Event> order =
+                        start.orders().get(choose(start.choice(), start.orders().size(), store));
+                if (start.orders().size() > 1) {
+                    reaction.story.add(() -> order.stream().map(Event::path).collect(joining(" before ")));
+                }
+                order.forEach(reaction::receive);
             }
             expiring.forEach(reaction::expire);
             reaction.finish();
@@ -138,18 +145,22 @@ final class CaseTree {
         return fault == null ? outcome : outcome.failing(fault);
     }
 
+    /** Returns the number below a count that the store has chosen for a cell of the kind ORDER. */
+    private int choose(Cell order, int count, CellStore store) {
+        orders.computeIfAbsent(
+                order,
+                _ -> IntStream.range(0, count)
+                        .<StValue>mapToObj(StValue.Known::new)
+                        .toList());
+        return (int) store.number(store.get(order), "the order of events", order.location);
+    }
+
     /** Returns the timers that the store's choices name, or none if one of them is not running. */
     private List<Block> expiring(Cause.Expiry expiry, CellStore store) {
         List<Block> left = new ArrayList<>(expiry.timers());
         List<Block> chosen = new ArrayList<>();
         while (!left.isEmpty()) {
-            Cell order = expiry.order().repetition(chosen.size());
-            orders.computeIfAbsent(
-                    order,
-                    _ -> IntStream.rangeClosed(0, left.size())
-                            .<StValue>mapToObj(StValue.Known::new)
-                            .toList());
-            int position = (int) store.number(store.get(order), "the order of timers", order.location);
+            int position = choose(expiry.order().repetition(chosen.size()), left.size() + 1, store);
             if (position == left.size()) {
                 break;
             }

@@ -7,8 +7,24 @@ import org.reachline.model.language.iec.st.Cell;
 
 /** What sets a reaction off. */
 public sealed interface Cause {
-    /** The start of the resource. */
-    record Start() implements Cause {}
+    /**
+     * The start of the resource.
+     *
+     * @param orders those in which its events may be queued, at least one
+     * @param choice chooses one of them
+     */
+    record Start(List<List<Event>> orders, Cell choice) implements Cause {
+        /** A cause is hashed for each of its cases, and the orders may be many. */
+        @Override
+        public int hashCode() {
+            return choice.hashCode();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Start that && choice == that.choice;
+        }
+    }
 
     /** An event from outside. */
     record Arrival(Event event) implements Cause {}

@@ -158,8 +158,9 @@ final class TokenHistory implements AutoCloseable {
     }
 
     Set<String> admitted() {
-        return ask(tokens -> CompletableFuture.completedFuture(
-                tokensByOwner.values().stream().filter(tokens::admits).collect(Collectors.toSet())));
+        return ask(tokens -> CompletableFuture.completedFuture(tokensByOwner.values().stream()
+                .filter(token -> tokens.expiryOf(token).isPresent())
+                .collect(Collectors.toSet())));
     }
 
     @Override

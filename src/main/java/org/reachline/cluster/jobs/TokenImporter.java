@@ -1,6 +1,5 @@
 package org.reachline.cluster.jobs;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -24,7 +23,6 @@ record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread
 
     /** Takes the revocations, and never a token. One that cannot be read ends all tokens so far. Returns that, if it happened. */
     Optional<String> takeFrom(PagedTable leftover) throws IOException {
-        boolean ofAnotherCatalog = isOfAnotherCatalog(leftover);
         Map<String, byte[]> lacking = new HashMap<>();
         boolean damaged = false;
         for (String key : leftover.fingerprints(TokenLedger.REVOCATION).keySet()) {
@@ -41,19 +39,9 @@ record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread
             }
         }
         thread.run(() -> {
-            var _ = tokens.addRevocations(
-                    ofAnotherCatalog ? Map.copyOf(Maps.filterValues(lacking, tokens::mayBeMeantForAToken)) : lacking);
+            var _ = tokens.importRevocations(lacking);
         });
         return damaged ? Optional.of("its damage may hide a revocation, so all tokens have ended") : Optional.empty();
-    }
-
-    /**
-     * Tells whether this catalog has been recovered or restored apart from a copy. Every token that counts was then made here, and the copy has
-     * never heard of it. Its revocations may still be meant for one, if the operator reached the wrong catalog. A damaged copy may only seem to lack a gap.
-     */
-    private boolean isOfAnotherCatalog(PagedTable leftover) throws IOException {
-        return leftover.fingerprints(Salvage.INCOMPLETE).isEmpty()
-                && !leftover.fingerprints(HistoryGaps.PREFIX).keySet().containsAll(HistoryGaps.of(lead));
     }
 
     /**

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.HistoryGaps;
 import org.reachline.cluster.OwnerNames;
+import org.reachline.cluster.Token;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 
 /**
@@ -49,7 +51,14 @@ public final class TokenLedger {
             String owner,
             long madeMillis,
             List<String> follows,
-            @Nullable Long expiresMillis) {}
+            @Nullable Long expiresMillis) {
+        /** One without a date lasts the default from when it was made. Time from the upgrade would begin anew with each old disk. */
+        Instant expiry() {
+            return expiresMillis == null
+                    ? Instant.ofEpochMilli(madeMillis).plus(Token.DEFAULT_LIFETIME)
+                    : Instant.ofEpochMilli(expiresMillis);
+        }
+    }
 
     /**
      * Is filed under the digest of its request.
@@ -84,8 +93,8 @@ public final class TokenLedger {
         return Records.write(new Revocation(EVERYONE, 0, null));
     }
 
-    /** Nobody has the token until this completes, so it may count at once. */
-    public CompletableFuture<Void> add(String owner, String digest, Instant expiry) {
+    /** Nobody has the token until this completes, so it may count at once. A repeated request keeps the first expiry, and gets it. */
+    public CompletableFuture<Instant> add(String owner, String digest, Instant expiry) {
         Grant grant = grants.computeIfAbsent(
                 GRANT + digest,
                 _ -> new Grant(
@@ -93,7 +102,8 @@ public final class TokenLedger {
                         environment.wallMillis(),
                         revocationsOf(owner).map(Map.Entry::getKey).toList(),
                         expiry.toEpochMilli()));
-        return lead.write(Map.of(GRANT + digest, Records.write(grant)), Set.of());
+        return lead.write(Map.of(GRANT + digest, Records.write(grant)), Set.of())
+                .thenApply(_ -> grant.expiry());
     }
 
     /**
@@ -101,8 +111,7 @@ public final class TokenLedger {
      * request changes nothing.
      */
     public CompletableFuture<Boolean> revoke(String owner, String request) {
-        List<String> ends = List.copyOf(Maps.filterValues(grants, grant -> OwnerNames.areSame(grant.owner(), owner))
-                .keySet());
+        List<String> ends = grantsOf(owner);
         String key = REVOCATION + Hashing.sha256().hashString(owner + "\n" + request, UTF_8);
         CompletableFuture<Void> durable = revocations.containsColumn(key)
                 ? lead.confirm()
@@ -110,38 +119,37 @@ public final class TokenLedger {
         return durable.thenApply(_ -> !ends.isEmpty());
     }
 
-    public boolean admits(String digest) {
-        Grant grant = grants.get(GRANT + digest);
-        if (grant == null) {
-            return false;
-        }
-        Long expiresMillis = grant.expiresMillis();
-        Stream<Revocation> unknownToGrant = revocationsOf(grant.owner())
-                .filter(revocation -> !grant.follows().contains(revocation.getKey()))
-                .map(Map.Entry::getValue);
-        return expiresMillis == null
-                ? unknownToGrant.noneMatch(revocation -> revocation.mayFollow(GRANT + digest, grant))
-                : environment.wallMillis() < expiresMillis
-                        && unknownToGrant.findAny().isEmpty();
+    /** Returns until when a token counts, or nothing if it is unknown or revoked. */
+    public Optional<Instant> expiryOf(String digest) {
+        return Optional.ofNullable(grants.get(GRANT + digest))
+                .filter(grant -> revocationsOf(grant.owner())
+                        .filter(revocation -> !grant.follows().contains(revocation.getKey()))
+                        .allMatch(revocation -> grant.expiresMillis() == null
+                                && !revocation.getValue().mayFollow(GRANT + digest, grant)))
+                .map(Grant::expiry);
     }
 
     /**
-     * Tells whether a revocation from another catalog is dated after a token of its owner that counts here, or names no owner. Only dates can
-     * order the two. They can thus end a token, and never keep one that the revoking catalog knew.
+     * Takes the revocations of a leftover copy. Each ends all tokens that its owner has here, since only clocks could tell those that were made
+     * after it. They count before they are durable.
      */
-    boolean mayBeMeantForAToken(byte[] record) {
-        Revocation revocation = Records.read(record, Revocation.class);
-        return revocation.owner().equals(EVERYONE)
-                || grants.entrySet().stream()
-                        .anyMatch(grant -> OwnerNames.areSame(grant.getValue().owner(), revocation.owner())
-                                && grant.getValue().madeMillis() <= revocation.madeMillis()
-                                && admits(grant.getKey().substring(GRANT.length())));
+    CompletableFuture<Void> importRevocations(Map<String, byte[]> records) {
+        return addRevocations(Map.copyOf(Maps.transformValues(records, record -> {
+            Revocation foreign = Records.read(record, Revocation.class);
+            return foreign.owner().equals(EVERYONE)
+                    ? record
+                    : Records.write(new Revocation(foreign.owner(), foreign.madeMillis(), grantsOf(foreign.owner())));
+        })));
     }
 
-    /** They may be those of a leftover copy, and count before they are durable. */
-    CompletableFuture<Void> addRevocations(Map<String, byte[]> records) {
+    private CompletableFuture<Void> addRevocations(Map<String, byte[]> records) {
         records.forEach(this::noteRevocation);
         return lead.write(records, Set.of());
+    }
+
+    private List<String> grantsOf(String owner) {
+        return List.copyOf(Maps.filterValues(grants, grant -> OwnerNames.areSame(grant.owner(), owner))
+                .keySet());
     }
 
     private Stream<Map.Entry<String, Revocation>> revocationsOf(String owner) {

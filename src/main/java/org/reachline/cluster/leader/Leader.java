@@ -37,6 +37,7 @@ public final class Leader {
     private final LostNodes lost;
     private final WorkerSessions sessions;
     private final ClientRequestHandler desk;
+    private final MemberClocks clocks;
     private final TokenRequestHandler tokens;
     private final Metrics metrics;
     private long housekeepingAtMillis;
@@ -68,7 +69,8 @@ public final class Leader {
         this.retention = ledgers.retention();
         this.sessions = new WorkerSessions(lead, release, scheduler, lost, retention);
         this.desk = new ClientRequestHandler(lead, catalog, scheduler, lost, leftovers, () -> changed = true);
-        this.tokens = new TokenRequestHandler(ledgers.tokens(), catalog, environment);
+        this.clocks = new MemberClocks(self, catalogMembers, environment);
+        this.tokens = new TokenRequestHandler(ledgers.tokens(), catalog, clocks, environment);
         this.housekeepingAtMillis = environment.nowMillis();
         this.metrics = Metrics.register(scheduler, meters);
     }
@@ -95,6 +97,7 @@ public final class Leader {
 
     public void receive(Packet.Reports reports, Sender sender) {
         changed |= sessions.receive(reports, sender);
+        sessions.nodeOf(reports).ifPresent(node -> clocks.hear(node, reports.wallMillis()));
     }
 
     public void receive(Packet.LeaderBrokeDown lastWords) {

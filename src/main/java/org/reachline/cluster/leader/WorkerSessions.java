@@ -109,6 +109,12 @@ final class WorkerSessions {
         return !news.isEmpty();
     }
 
+    /** Returns the name of the worker that has sent a frame, unless its session has ended. */
+    Optional<String> nodeOf(Packet.Reports reports) {
+        return Optional.ofNullable(byNumber.get(reports.frame().session()))
+                .map(session -> session.peer().name());
+    }
+
     /** Notes why a worker is about to be lost. */
     void receive(Packet.Farewell farewell) {
         WorkerSession session = byNumber.get(farewell.session());

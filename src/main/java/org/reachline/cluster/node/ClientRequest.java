@@ -35,7 +35,7 @@ sealed interface ClientRequest {
 
     record GetSpec(String job) implements ClientRequest {}
 
-    record AddToken(String owner, String digest, long expiresMillis) implements ClientRequest {}
+    record AddToken(String owner, String digest, long lifetimeMillis) implements ClientRequest {}
 
     record RevokeTokens(String owner, String request) implements ClientRequest {}
 

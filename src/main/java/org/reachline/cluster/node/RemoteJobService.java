@@ -205,9 +205,9 @@ final class RemoteJobService implements JobService {
     }
 
     @Override
-    public CompletableFuture<Void> addToken(String owner, String digest, Instant expiry) {
-        return call(new ClientRequest.AddToken(owner, digest, expiry.toEpochMilli()), Boolean.class)
-                .thenAccept(_ -> {});
+    public CompletableFuture<Instant> addToken(String owner, String digest, Duration lifetime) {
+        return call(new ClientRequest.AddToken(owner, digest, lifetime.toMillis()), Long.class)
+                .thenApply(Instant::ofEpochMilli);
     }
 
     @Override

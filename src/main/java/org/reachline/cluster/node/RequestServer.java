@@ -75,11 +75,11 @@ final class RequestServer {
             case ClientRequest.Cancel cancel -> atDesk(desk -> desk.cancel(cancel.job(), cancel.holder()));
             case ClientRequest.ListJobs(JobQuery query) -> atDesk(desk -> desk.jobs(query));
             case ClientRequest.GetSpec(String job) -> atDesk(desk -> desk.spec(job));
-            case ClientRequest.AddToken(String owner, String digest, long expiresMillis) ->
+            case ClientRequest.AddToken(String owner, String digest, long lifetimeMillis) ->
                 inTime(term().leader()
                         .tokens()
-                        .addToken(owner, digest, Instant.ofEpochMilli(expiresMillis))
-                        .thenApply(_ -> true));
+                        .addToken(owner, digest, Duration.ofMillis(lifetimeMillis))
+                        .thenApply(Instant::toEpochMilli));
             case ClientRequest.RevokeTokens(String owner, String key) ->
                 inTime(term().leader().tokens().revokeTokens(owner, key));
             case ClientRequest.AdmitToken(String digest) ->

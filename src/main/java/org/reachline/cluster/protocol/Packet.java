@@ -37,8 +37,8 @@ public sealed interface Packet {
     /** The leader offers none, since its catalog has been replaced, or was recovered apart from the worker's. */
     record OtherCatalog(Peer leader) implements Packet {}
 
-    /** From a worker to the leader. With no reports it is a heartbeat. */
-    record Reports(SessionFrame<Report> frame, Vitals vitals) implements Packet {}
+    /** From a worker to the leader, with the date on its clock. With no reports it is a heartbeat. */
+    record Reports(SessionFrame<Report> frame, Vitals vitals, long wallMillis) implements Packet {}
 
     /** The leader's own process has broken down, with these jobs' drivers and these tasks. It tells the members that may succeed it. */
     record LeaderBrokeDown(Peer node, List<String> work) implements Packet {}

@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.cluster.Token;
@@ -10,8 +11,8 @@ import org.reachline.cluster.UnavailableException;
  * {@link UnavailableException}, and every call is then safe to repeat.
  */
 public interface TokenService {
-    /** Completes once the token is durable. An owner may have several. */
-    CompletableFuture<Void> addToken(String owner, String digest, Instant expiry);
+    /** Completes once the token is durable, with its expiry by the members' clocks. An owner may have several. */
+    CompletableFuture<Instant> addToken(String owner, String digest, Duration lifetime);
 
     /**
      * Ends all tokens of an owner. Completes once that is durable, with whether the owner ever had one.

@@ -52,10 +52,9 @@ record TokenRoutes(Credentials credentials, Uploads uploads) {
     void create(Context context, QueryParameters none) throws IOException {
         Wanted wanted = read(context, Wanted.class, Wanted::name);
         Token token = Token.generate(wanted.name(), credentials);
-        Instant expiry = Instant.now().plus(wanted.lifetime());
-        Caller.of(context)
+        Instant expiry = Caller.of(context)
                 .jobs()
-                .addToken(token.owner(), token.digestUnder(credentials), expiry)
+                .addToken(token.owner(), token.digestUnder(credentials), wanted.lifetime())
                 .join();
         Replies.send(
                 context.status(HttpStatus.CREATED),

@@ -140,7 +140,7 @@ final class Uplink {
         heard.ifPresent(to -> channel.flush(
                 environment.nowMillis(),
                 Math.min(mostMillis, pace.workerMillis()),
-                frame -> environment.send(to, new Packet.Reports(frame, vitals.get()))));
+                frame -> environment.send(to, new Packet.Reports(frame, vitals.get(), environment.wallMillis()))));
         members.flush(channel.session(), heard.isPresent(), pace);
     }
 

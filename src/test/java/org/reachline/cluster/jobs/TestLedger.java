@@ -141,6 +141,12 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
                 .join();
     }
 
+    boolean admits(String digest) {
+        return tokens.expiryOf(digest)
+                .filter(Instant.ofEpochMilli(wallMillis)::isBefore)
+                .isPresent();
+    }
+
     boolean holds(String id) {
         return jobs.find(id).isPresent();
     }

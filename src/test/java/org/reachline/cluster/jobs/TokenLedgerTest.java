@@ -8,7 +8,6 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.HistoryGaps;
 import org.reachline.catalog.disk.CatalogFolder;
@@ -30,6 +28,7 @@ import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.ValuePage;
 import org.reachline.catalog.raft.Salvage;
 import org.reachline.cluster.Token;
+import org.reachline.cluster.leader.MemberClocks;
 import org.reachline.cluster.leader.TokenRequestHandler;
 import org.reachline.cluster.protocol.TokenService;
 
@@ -51,7 +50,7 @@ class TokenLedgerTest {
 
             for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
                 assertThat(List.of("first", "second", "bob's", "later", "unknown"))
-                        .filteredOn(catalog.tokens::admits)
+                        .filteredOn(catalog::admits)
                         .containsExactly("bob's", "later");
             }
         }
@@ -77,8 +76,8 @@ class TokenLedgerTest {
 
             List<String> all = List.of(
                     "common", "after the revocation", "beside the revocation", "under a clock that is ahead", "bob's");
-            assertThat(all).filteredOn(revoking.tokens::admits).containsExactly("after the revocation");
-            assertThat(all).filteredOn(unaware.tokens::admits).containsExactly("bob's");
+            assertThat(all).filteredOn(revoking::admits).containsExactly("after the revocation");
+            assertThat(all).filteredOn(unaware::admits).containsExactly("bob's");
         }
     }
 
@@ -97,70 +96,53 @@ class TokenLedgerTest {
             second.merge(first.asLeftover());
 
             assertThat(List.of("before the recovery", "of the other catalog", "made since"))
-                    .filteredOn(second.tokens::admits)
+                    .filteredOn(second::admits)
                     .containsExactly("made since");
         }
     }
 
-    @Test
-    void aRevocationThatReachedTheReplacedCatalogEndsTheEarlierTokensOfTheRecoveredOne() throws IOException {
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 0, 3_600_000})
+    void aRevocationOfTheOtherCatalogEndsAllTokensOfItsNameOnceWhateverTheClocks(long skewMillis) throws IOException {
         try (TestLedger replaced = TestLedger.form(root.resolve("replaced"), LedgerLimits.DEFAULT);
                 TestLedger recovered = TestLedger.form(root.resolve("recovered"), LedgerLimits.DEFAULT)) {
-            replaced.tokens.revoke("bob", "1").join();
-            recover(recovered, 5);
-            recovered.wallMillis += 1_000;
-            recovered.grant("ada", "made before the revocation");
-            recovered.grant("bob", "made after the revocation");
-            replaced.wallMillis += 2_000;
-            replaced.tokens.revoke("ada", "2").join();
+            grantAsAnEarlierRelease(recovered, "of an earlier release");
+            replaced.wallMillis += skewMillis;
+            replaced.tokens.revoke("ada", "1").join();
+            recovered.merge(replaced.asLeftover());
+            assertThat(recovered.admits("of an earlier release")).isFalse();
 
+            recover(recovered, 5);
+            recovered.grant("ada", "of another owner");
+            recovered.grant("bob", "revoked in the other catalog");
+            replaced.tokens.revoke("bob", "2").join();
+
+            recovered.merge(replaced.asLeftover());
+            assertThat(recovered.admits("revoked in the other catalog")).isFalse();
+            recovered.grant("bob", "made after the merge");
             recovered.merge(replaced.asLeftover());
 
             for (int leader = 0; leader < 2; leader++, recovered.takeOver()) {
-                assertThat(List.of("made before the revocation", "made after the revocation"))
-                        .filteredOn(recovered.tokens::admits)
-                        .containsExactly("made after the revocation");
+                assertThat(List.of("of another owner", "revoked in the other catalog", "made after the merge"))
+                        .filteredOn(recovered::admits)
+                        .containsExactly("of another owner", "made after the merge");
             }
         }
     }
 
-    /** A clock that was ahead makes the revocation look later than the token. */
-    @ParameterizedTest
-    @CsvSource({"-3600000, true", "0, true", "3600000, false"})
-    void anEarlierRevocationOfTheOtherCatalogEndsANewTokenOnlyUnderAWrongClockAndOnlyOnce(
-            long skewMillis, boolean survives) throws IOException {
-        try (TestLedger replaced = TestLedger.form(root.resolve("replaced"), LedgerLimits.DEFAULT);
-                TestLedger recovered = TestLedger.form(root.resolve("recovered"), LedgerLimits.DEFAULT)) {
-            replaced.wallMillis += skewMillis;
-            replaced.tokens.revoke("bob", "1").join();
-            recover(recovered, 5);
-            recovered.wallMillis += 1_000;
-            recovered.grant("ada", "of another owner");
-            recovered.grant("bob", "made since");
-
-            recovered.merge(replaced.asLeftover());
-            recovered.grant("bob", "made after the merge");
-            recovered.merge(replaced.asLeftover());
-
-            assertThat(recovered.tokens.admits("made since")).isEqualTo(survives);
-            assertThat(List.of("of another owner", "made after the merge")).allMatch(recovered.tokens::admits);
-        }
-    }
-
     @Test
-    void aTokenEndsAtItsExpiryUnderEveryLeaderAndOneOfAnEarlierReleaseHasNone() throws IOException {
+    void aTokenEndsAtItsExpiryUnderEveryLeaderAndOneOfAnEarlierReleaseAfterTheDefaultLifetime() throws IOException {
         try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
             grantAsAnEarlierRelease(catalog, "released");
             catalog.grant("ada", "new");
             catalog.wallMillis += Token.DEFAULT_LIFETIME.toMillis() - 1;
-            assertThat(catalog.tokens.admits("new")).isTrue();
+            catalog.takeOver();
+            assertThat(List.of("released", "new")).allMatch(catalog::admits);
 
             catalog.wallMillis++;
 
             for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
-                assertThat(List.of("released", "new"))
-                        .filteredOn(catalog.tokens::admits)
-                        .containsExactly("released");
+                assertThat(List.of("released", "new")).noneMatch(catalog::admits);
             }
         }
     }
@@ -197,9 +179,7 @@ class TokenLedgerTest {
             catalog.grant("ada", "after");
             catalog.merge(damaged);
 
-            assertThat(List.of("before", "after"))
-                    .filteredOn(catalog.tokens::admits)
-                    .containsExactly("after");
+            assertThat(List.of("before", "after")).filteredOn(catalog::admits).containsExactly("after");
         }
     }
 
@@ -241,7 +221,7 @@ class TokenLedgerTest {
             unaware.grant("ada", "revoked");
             Stream.of(knownGrants).forEach(grant -> unaware.grant("bob", grant));
             unaware.merge(new LocalPagedTable(Salvage.of(copy, GroupId.NONE).table()));
-            return Stream.of("revoked").filter(unaware.tokens::admits).toList();
+            return Stream.of("revoked").filter(unaware::admits).toList();
         }
     }
 
@@ -255,8 +235,8 @@ class TokenLedgerTest {
             catalog.takeOver();
             catalog.tokens.revoke(spellings.getFirst(), "1").join();
 
-            assertThat(spellings).filteredOn(catalog.tokens::admits).containsExactly("Renee B");
-            assertThat(catalog.tokens.admits("later")).isTrue();
+            assertThat(spellings).filteredOn(catalog::admits).containsExactly("Renee B");
+            assertThat(catalog.admits("later")).isTrue();
         }
     }
 
@@ -264,9 +244,9 @@ class TokenLedgerTest {
     void aLeaderThatNoMajorityFollowsAdmitsNoToken() throws IOException {
         TokenService deposed;
         try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
-            deposed = new TokenRequestHandler(catalog.tokens, catalog.lead, Runnable::run);
-            deposed.addToken("ada", "digest", Instant.ofEpochMilli(Long.MAX_VALUE))
-                    .join();
+            MemberClocks clocks = new MemberClocks(catalog.self, () -> List.of(catalog.self), catalog);
+            deposed = new TokenRequestHandler(catalog.tokens, catalog.lead, clocks, Runnable::run);
+            deposed.addToken("ada", "digest", Token.DEFAULT_LIFETIME).join();
             assertThat(deposed.admitsToken("digest").join()).isTrue();
         }
 
@@ -280,13 +260,12 @@ class TokenLedgerTest {
             byte[] record = Records.write(Map.of("owner", "ada ", "madeMillis", catalog.wallMillis + 1));
             catalog.wallMillis += 2;
             grantAsAnEarlierRelease(catalog, "after");
-            catalog.tokens
-                    .addRevocations(Map.of(TokenLedger.REVOCATION + "old", record))
+            catalog.lead
+                    .write(Map.of(TokenLedger.REVOCATION + "old", record), Set.of())
                     .join();
+            catalog.takeOver();
 
-            assertThat(List.of("before", "after"))
-                    .filteredOn(catalog.tokens::admits)
-                    .containsExactly("after");
+            assertThat(List.of("before", "after")).filteredOn(catalog::admits).containsExactly("after");
         }
     }
 }

@@ -103,7 +103,7 @@ final class FenceWatch {
      * Gives each report the number of its run's latest attempt, which is what a leader with no fence would take it for.
      */
     Packet disguise(Packet packet) {
-        if (!(packet instanceof Packet.Reports(SessionFrame<Report> frame, Vitals vitals))) {
+        if (!(packet instanceof Packet.Reports(SessionFrame<Report> frame, Vitals vitals, long wallMillis))) {
             return packet;
         }
         List<Report> reports = frame.messages().stream()
@@ -116,7 +116,7 @@ final class FenceWatch {
                 })
                 .toList();
         return new Packet.Reports(
-                new SessionFrame<>(frame.session(), frame.received(), frame.first(), reports), vitals);
+                new SessionFrame<>(frame.session(), frame.received(), frame.first(), reports), vitals, wallMillis);
     }
 
     /** Checks an answer that a leader passes on or records, and returns its attempt. */

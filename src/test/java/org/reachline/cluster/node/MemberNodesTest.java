@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -81,9 +80,7 @@ class MemberNodesTest {
         try (Node member = start(cluster, a);
                 NettyTransport witness = NettyTransport.forCaller(cluster.credentials())) {
             awaitStatus(member, _ -> true);
-            member.jobs()
-                    .addToken("ada", "before", Instant.ofEpochMilli(Long.MAX_VALUE))
-                    .join();
+            member.jobs().addToken("ada", "before", Duration.ofDays(1)).join();
             assertThatThrownBy(member.jobs().spec("job")::join).hasRootCauseMessage("no such job: job");
 
             new CatalogRequest.Testify(
@@ -94,9 +91,7 @@ class MemberNodesTest {
 
             assertThatThrownBy(member.jobs().spec("job")::join)
                     .hasMessageContainingAll("may be missing", "1970-01-01T00:00:01Z");
-            member.jobs()
-                    .addToken("ada", "after", Instant.ofEpochMilli(Long.MAX_VALUE))
-                    .join();
+            member.jobs().addToken("ada", "after", Duration.ofDays(1)).join();
             assertThat(List.of("before", "after"))
                     .filteredOn(token -> member.jobs().admitsToken(token).join())
                     .containsExactly("after");

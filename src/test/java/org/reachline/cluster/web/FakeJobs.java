@@ -232,9 +232,9 @@ final class FakeJobs implements JobService {
     }
 
     @Override
-    public CompletableFuture<Void> addToken(String owner, String digest, Instant expiry) {
+    public CompletableFuture<Instant> addToken(String owner, String digest, Duration lifetime) {
         ownersByToken.put(digest, owner);
-        return CompletableFuture.completedFuture(null);
+        return CompletableFuture.completedFuture(Instant.now().plus(lifetime));
     }
 
     @Override

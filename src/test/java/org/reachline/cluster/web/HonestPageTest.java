@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -182,7 +181,8 @@ class HonestPageTest {
     @Test
     void aRevokedTokenGetsAdviceAndAWayToSignInAgain() {
         Token token = Token.generate("ada", CREDENTIALS);
-        jobs.addToken("ada", token.digestUnder(CREDENTIALS), Instant.MAX).join();
+        jobs.addToken("ada", token.digestUnder(CREDENTIALS), Token.DEFAULT_LIFETIME)
+                .join();
         open(token.text(), "nodes");
         find(".nodes");
 

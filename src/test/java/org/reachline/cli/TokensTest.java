@@ -124,6 +124,7 @@ class TokensTest {
         CommandRun.clusterUpAfterReboot(folder, 1, port).expect(0);
         assertThat(run("status", ADA).expect(3).err()).contains("restore");
         run("token", "create", "ada", "-o", "./again.json", OPERATOR).expect(0);
+        run("token", "create", "bob", "-o", "./bob.json", OPERATOR).expect(0);
         Files.move(
                 later, Files.createDirectory(folder.resolve("cluster/node-2")).resolve("catalog"));
         CommandRun.clusterUp(folder, 2, port).expect(0);
@@ -132,7 +133,10 @@ class TokensTest {
             Thread.sleep(200);
         }
         assertThat(run("status", ADA).expect(3).err()).contains("revoked");
-        run("status", "--cluster=./again.json").expect(0);
+        assertThat(run("status", "--cluster=./again.json").expect(3).err()).contains("revoked");
+        run("status", "--cluster=./bob.json").expect(0);
+        run("token", "create", "ada", "-o", "./third.json", OPERATOR).expect(0);
+        run("status", "--cluster=./third.json").expect(0);
     }
 
     @Test

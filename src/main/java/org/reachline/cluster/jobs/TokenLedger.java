@@ -2,6 +2,8 @@ package org.reachline.cluster.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
@@ -31,6 +33,8 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
  * {@link HistoryGaps} counts as a revocation of everyone.
  */
 public final class TokenLedger {
+    private static final Logger LOG = LoggerFactory.getLogger(TokenLedger.class);
+
     /** The prefix of all keys. */
     static final String PREFIX = "tokens/";
 
@@ -134,12 +138,17 @@ public final class TokenLedger {
      * after it. They count before they are durable.
      */
     CompletableFuture<Void> importRevocations(Map<String, byte[]> records) {
-        return addRevocations(Map.copyOf(Maps.transformValues(records, record -> {
-            Revocation foreign = Records.read(record, Revocation.class);
-            return foreign.owner().equals(EVERYONE)
-                    ? record
-                    : Records.write(new Revocation(foreign.owner(), foreign.madeMillis(), grantsOf(foreign.owner())));
-        })));
+        return addRevocations(Map.copyOf(Maps.transformValues(records, this::adopted)));
+    }
+
+    private byte[] adopted(byte[] record) {
+        Revocation foreign = Records.read(record, Revocation.class);
+        List<String> ends = grantsOf(foreign.owner());
+        if (ends.isEmpty()) {
+            return record;
+        }
+        LOG.warn("A merged copy has revoked the tokens of {}, so any that were made here have ended", foreign.owner());
+        return Records.write(new Revocation(foreign.owner(), foreign.madeMillis(), ends));
     }
 
     private CompletableFuture<Void> addRevocations(Map<String, byte[]> records) {

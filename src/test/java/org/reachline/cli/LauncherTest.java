@@ -49,6 +49,20 @@ class LauncherTest {
     }
 
     @Test
+    void aSecondReleaseUnderAStrictUmaskInstallsForEveryUser(@TempDir Path again) throws Exception {
+        Files.createFile(again.resolve("reachline-0.6.0+1a2b3c4d.tar.gz"));
+        String steps = "umask 027 && \"$0\" . >&2 && tar -tvzf reachline-*.tar.gz";
+
+        CommandRun run = CommandRun.launch(
+                again, "bash", "-c", steps, Path.of("scripts/release").toAbsolutePath());
+
+        assertThat(run.expect(0).out().lines())
+                .isNotEmpty()
+                .allMatch(line -> line.matches("(.r.xr-xr-x|.r.-r--r--) .*"));
+        assertThat(again.resolve("earlier/reachline-0.6.0+1a2b3c4d.tar.gz")).exists();
+    }
+
+    @Test
     void aHeapOfFixedSizeCostsNoVerdict() throws Exception {
         Path untimed = Files.writeString(folder.resolve("untimed.tnces"), """
                 module Order { place todo = 99, done  transition make : todo -> done }

@@ -29,7 +29,7 @@ spec:
   serviceName: reachline
   replicas: 5
   podManagementPolicy: Parallel
-  # A restarted member has this long to catch up before the next is stopped.
+  # A restarted member has to stay caught up for this long before the next is stopped.
   minReadySeconds: 30
   selector:
     matchLabels: {app: reachline, role: member}
@@ -71,7 +71,8 @@ spec:
           resources:
             limits: {cpu: "1", memory: 4Gi}
           readinessProbe:
-            tcpSocket: {port: 7401}
+            httpGet: {path: /ready, port: 7401}
+            timeoutSeconds: 5
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: cluster, mountPath: /etc/reachline}

@@ -94,6 +94,7 @@ final class NodeCommand implements Callable<Integer> {
             InetSocketAddress api = new InetSocketAddress(listenHost, ClusterFile.apiPort(self));
             try (ApiServer server = serve(node, cluster, api, !cluster.lists(self));
                     var _ = warms ? MemberWarmUp.start(cluster, self) : null) {
+                server.readyWhile(node::isReadyMember);
                 log.info("Serving the API and the web page on port {}", server.port());
                 Thread.currentThread().join();
             }

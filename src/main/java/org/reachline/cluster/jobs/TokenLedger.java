@@ -2,8 +2,6 @@ package org.reachline.cluster.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
@@ -22,6 +20,8 @@ import org.reachline.catalog.HistoryGaps;
 import org.reachline.cluster.OwnerNames;
 import org.reachline.cluster.Token;
 import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The tokens in the catalog, during one lead. One thread uses it.

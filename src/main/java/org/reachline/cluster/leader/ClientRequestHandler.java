@@ -276,7 +276,8 @@ public final class ClientRequestHandler {
             requireSettled();
             String cause = "--spread " + spread + " needs that many nodes, and " + nodes + " are up";
             boolean mayComeBack =
-                    spread <= nodes + lost.list().size() || lead.environment().nowMillis() < knowsAllNodesAtMillis;
+                    spread <= scheduler.nodes().size() + lost.list().size()
+                            || lead.environment().nowMillis() < knowsAllNodesAtMillis;
             throw mayComeBack ? new RefusedException(cause) : new ConflictException(cause);
         }
     }

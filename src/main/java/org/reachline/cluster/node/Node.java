@@ -165,6 +165,11 @@ public final class Node implements AutoCloseable {
         return worker.idle() && !catalog.isMember();
     }
 
+    /** Whether this node is a member that has caught up and follows a leader, so that the catalog can count on it. */
+    public boolean isReadyMember() {
+        return catalog.caughtUp() && worker.hearsLeader();
+    }
+
     /** Completes when this node is a member of the catalog, or a former one that its connection file names. For most nodes that is never. */
     public CompletableFuture<Void> whenClientsMayAsk() {
         CompletableFuture<Void> joined = new CompletableFuture<>();
@@ -174,19 +179,19 @@ public final class Node implements AutoCloseable {
 
     /**
      * Tells the leader that this process was told to end, and waits while the leader moves its work to other nodes and those read its checkpoints. It gives up
-     * after {@link #HANDOVER}, or when no leader is heard. The rest is then taken from checkpoints.
+     * after {@link #HANDOVER}, or when no leader is heard for longer than an election takes. The rest is then taken from checkpoints.
      */
     public void handOver() {
         Stopwatch watch = Stopwatch.createStarted();
         boolean mayBeNeeded = false;
-        engine.beginToLeave();
+        worker.beginToLeave();
         do {
             mayBeNeeded = mayBeNeeded || catalog.mayBeNeededForHandOver();
             // A new leader must hear it too.
             sayFarewell(false);
             Uninterruptibles.sleepUninterruptibly(HANDOVER_POLL);
         } while (!closed
-                && (((!worker.idle() || engine.holdsWantedFiles()) && worker.hearsLeader())
+                && ((!worker.isHandedOver() && worker.expectsLeader())
                         || (mayBeNeeded && catalogNeedsMe(watch.elapsed())))
                 && watch.elapsed().compareTo(HANDOVER) < 0);
     }

@@ -224,6 +224,7 @@ final class Fleet {
     void drain(WorkerHost host) {
         drainedNodes += host.drained ? 0 : 1;
         host.drained = true;
+        reviewBuilds();
         usableUntilMillis = Long.MIN_VALUE;
     }
 
@@ -268,9 +269,11 @@ final class Fleet {
                 .ifPresent(absent -> absent.orders().add(order));
     }
 
-    private void reviewBuilds() {
+    /** Finds the main build among the nodes that take work and stay. Call it when one begins to leave. */
+    void reviewBuilds() {
         Map<String, Long> memory = new TreeMap<>();
-        all().forEach(host -> memory.merge(host.build(), host.memoryBytes(), Long::sum));
+        all().forEach(host ->
+                memory.merge(host.build(), works(host) && !host.leaving() ? host.memoryBytes() : 0, Long::sum));
         memory.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .ifPresent(main ->

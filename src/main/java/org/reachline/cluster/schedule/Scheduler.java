@@ -156,6 +156,9 @@ public final class Scheduler {
         WorkerHost host = fleet.find(node).orElseThrow();
         boolean news = !host.farewell.equals(Optional.of(farewell));
         host.farewell = Optional.of(farewell);
+        if (news) {
+            fleet.reviewBuilds();
+        }
         return news;
     }
 

@@ -106,15 +106,15 @@ final class SpreadPlacement {
         long leastBytes = leastNodeBytes(run);
         Predicate<WorkerHost> tooSmall = host -> host.memoryBytes() < leastBytes;
         int plainNodes = (int) run.roomyAmong(fleet.offCatalog(fleet.withDisk())).stream()
-                .filter(tooSmall.negate())
+                .filter(tooSmall.or(WorkerHost::leaving).negate())
                 .count();
         int nodes = Math.min(
                 run.retries.mostNodes(run.spread()),
                 run.retries.any() && plainNodes > 0
                         ? plainNodes
-                        : (int) fleet.all().stream()
-                                .filter(host -> host.ofMainBuild && !host.drained && !hanging.contains(host))
-                                .count());
+                        : Math.max(1, (int) fleet.all().stream()
+                                .filter(host -> host.ofMainBuild && !host.leaving() && !hanging.contains(host))
+                                .count()));
         boolean needsAll = run.hasLackedMemory()
                 && !run.retries.keepsBreaking()
                 && (run.retries.any() || fleet.all().stream().anyMatch(tooSmall));

@@ -51,7 +51,7 @@ final class WorkerHost {
 
     boolean catalogMember;
 
-    /** Whether it runs the build that has the most memory in the cluster. All do, except during an upgrade. */
+    /** Whether it runs the build that has the most memory for work. All do, except during an upgrade. */
     boolean ofMainBuild = true;
 
     /** Whether this is the first session of its process. */

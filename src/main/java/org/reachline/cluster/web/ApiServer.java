@@ -5,12 +5,14 @@ import com.google.common.io.Resources;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.HttpStatus;
 import io.javalin.util.JavalinException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.DetectorConnectionFactory;
@@ -59,6 +61,7 @@ public final class ApiServer implements AutoCloseable {
             "verdicts");
 
     private final Javalin server;
+    private volatile BooleanSupplier ready = () -> false;
 
     /** Makes one that has no graphs. */
     public ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen) throws IOException {
@@ -100,6 +103,10 @@ public final class ApiServer implements AutoCloseable {
             new ApiRoutes(credentials).addTo(config.routes);
             new GraphRoutes(graphs, new CredentialFilter(credentials)).addTo(config.routes);
             addPage(config.routes);
+            config.routes.get(
+                    Gate.READY,
+                    context -> context.status(
+                            ready.getAsBoolean() ? HttpStatus.NO_CONTENT : HttpStatus.SERVICE_UNAVAILABLE));
         });
         try {
             server.start();
@@ -109,6 +116,11 @@ public final class ApiServer implements AutoCloseable {
                             + Throwables.getRootCause(e).getMessage(),
                     e);
         }
+    }
+
+    /** Says what {@code GET /ready} answers. Until then it is no. */
+    public void readyWhile(BooleanSupplier condition) {
+        ready = condition;
     }
 
     public int port() {

@@ -35,6 +35,9 @@ final class Gate implements Handler {
     /** How the command names itself. One with a lower number would misread today's results. */
     static final String COMMAND_AGENT = "reachline/" + Protocols.RESULTS;
 
+    /** The one path that is open, for a supervisor's probe, which has no secret. Its reply is a status and nothing else. */
+    static final String READY = "/ready";
+
     private static final Pattern COMMAND = Pattern.compile("reachline(?:/([0-9]{1,9}))?");
     private static final String METHOD_OVERRIDE = "X-HTTP-Method-Override";
     private static final String PAGE_HEADER = "X-Reachline-Page";
@@ -59,6 +62,9 @@ final class Gate implements Handler {
         context.header(Header.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'");
         context.header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff");
         context.header(Header.CACHE_CONTROL, "no-store");
+        if (context.path().equals(READY)) {
+            return;
+        }
         ClientLink link = ClientLink.of(context);
         if (!link.isEncrypted() && !link.comesFrom(isLoopback)) {
             throw new ForbiddenResponse("use HTTPS");

@@ -23,6 +23,9 @@ import org.reachline.platform.transport.Peer;
 public final class NodeWorker {
     private static final long HOLDING_MILLIS = 5_000;
 
+    /** An election and the new leader's takeover are over well within this time. */
+    private static final long SUCCESSION_MILLIS = 12_000;
+
     private final Report.Hello hello;
     private final Engine engine;
     private final ClusterEnvironment environment;
@@ -31,6 +34,12 @@ public final class NodeWorker {
     private long holdingAtMillis = Long.MIN_VALUE;
     private volatile List<String> namesOfWork = List.of();
     private volatile boolean hearsLeader;
+    private volatile boolean leaving;
+    private volatile boolean checkpointsHandedOver;
+
+    /** Whether the present session's leader has named the nodes, which it does once it has taken over. */
+    private volatile boolean directed;
+
     private boolean draining;
 
     /** The seed differs at each start of the node. */
@@ -69,14 +78,34 @@ public final class NodeWorker {
         return hearsLeader;
     }
 
+    /** Whether it hears a leader, or has lost one so lately that a successor is to be expected. Any thread may ask. */
+    public boolean expectsLeader() {
+        return uplink.heardLeaderWithin(SUCCESSION_MILLIS);
+    }
+
+    /** Has other nodes take over its files. Any thread may call it. */
+    public void beginToLeave() {
+        leaving = true;
+        engine.beginToLeave();
+    }
+
+    /** Whether it is leaving, and nothing is left here that others need. Without a leader, nobody comes for checkpoints. Any thread may ask. */
+    public boolean isHandedOver() {
+        boolean unwanted = idle() && !engine.holdsWantedFiles();
+        if (unwanted && hearsLeader && directed) {
+            checkpointsHandedOver = true;
+        }
+        return unwanted && (checkpointsHandedOver || engine.storedRuns().isEmpty());
+    }
+
     /** Has this and all later leaders move its work to other nodes, and tells whether nothing is left here that others need. */
     public boolean drain() {
         if (!draining) {
             draining = true;
-            engine.beginToLeave();
+            beginToLeave();
             uplink.send(new Report.Draining());
         }
-        return idle() && !engine.holdsWantedFiles();
+        return isHandedOver();
     }
 
     /** Has the leader or its successor told, if there ever was one, why this process ends. Any thread may call it. */
@@ -117,6 +146,7 @@ public final class NodeWorker {
         Optional<Peer> former = uplink.latestOffer().map(Packet.Offer::leader);
         if (uplink.accept(offer)) {
             former.filter(leader -> !leader.equals(offer.leader())).ifPresent(engine::doubt);
+            directed = false;
             uplink.send(hello);
             if (offer.toNewProcess()) {
                 uplink.send(new Report.StartedAnew());
@@ -149,6 +179,11 @@ public final class NodeWorker {
             case LeaderOrder.Directory directory -> {
                 uplink.learnMembers(directory.catalog());
                 engine.useNodes(directory.unpackStore(), directory.spared());
+                if (leaving && !directed && !checkpointsHandedOver) {
+                    // This leader's keepers of checkpoints get their time too.
+                    engine.beginToLeave();
+                }
+                directed = true;
             }
             case LeaderOrder.Drive(DriverId driver, JobSpec spec, long ageMillis, long spentMillis, var shown) ->
                 work.drive(

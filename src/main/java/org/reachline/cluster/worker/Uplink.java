@@ -56,6 +56,11 @@ final class Uplink {
         return leaderless.totalMillis(environment.nowMillis());
     }
 
+    /** Any thread may ask. */
+    boolean heardLeaderWithin(long millis) {
+        return latestOffer.isPresent() && environment.nowMillis() - leaderless.heardMillis() < millis;
+    }
+
     /** Returns the offer of its latest session. Any thread may ask. */
     Optional<Packet.Offer> latestOffer() {
         return latestOffer;

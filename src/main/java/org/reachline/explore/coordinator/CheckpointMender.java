@@ -2,6 +2,7 @@ package org.reachline.explore.coordinator;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
@@ -49,6 +51,9 @@ final class CheckpointMender {
     /** A holder may be merely busy, so it is given up only if it is silent twice in a row. */
     private Set<Peer> silentBefore = Set.of();
 
+    /** The leaving holders that were told to stay. */
+    private Set<Peer> claimed = Set.of();
+
     private long dueNanos;
     private boolean working;
 
@@ -78,9 +83,7 @@ final class CheckpointMender {
 
     private void look(Checkpoints.Saved saved) {
         working = true;
-        List<StoredFile> files = Stream.concat(
-                        saved.manifest().files().stream(),
-                        Stream.of(saved.pointer().manifest()))
+        List<StoredFile> files = filesOf(saved)
                 .map(file -> new StoredFile(file.name(), moved.getOrDefault(file.name(), file.holders())))
                 .toList();
         List<Peer> holders = files.stream()
@@ -94,22 +97,45 @@ final class CheckpointMender {
                     .toList();
             boolean sure = silent.isEmpty() || silent.stream().anyMatch(silentBefore::contains);
             silentBefore = Set.copyOf(silent);
-            boolean mayCopy = sure
-                    && session.files().firstKeeper(targets()).isPresent()
-                    // The entries of one that stays broken would push those of older, whole ones out of the log.
-                    && files.stream().allMatch(file -> copiesOf(file).findAny().isPresent());
+            // The entries of one that stays broken would push those of older, whole ones out of the log.
+            boolean whole =
+                    files.stream().allMatch(file -> copiesOf(file).findAny().isPresent());
+            claimLastCopies(saved, whole);
+            boolean hasKeeper = session.files().firstKeeper(targets()).isPresent();
             copy(
                     saved,
                     Iterators.partition(
                             files.stream()
-                                    .filter(file -> mayCopy && lacksCopy(file))
+                                    .filter(file -> sure && whole && lacksCopy(file, hasKeeper))
                                     .iterator(),
                             COPIES_AT_ONCE));
         });
     }
 
-    private boolean lacksCopy(StoredFile file) {
-        return copiesOf(file).filter(held -> !held.leaving()).count() < 2;
+    /** It goes by the committed holders, since a reader knows no others. */
+    private void claimLastCopies(Checkpoints.Saved saved, boolean whole) {
+        Set<Peer> needed = filesOf(saved)
+                .filter(file -> whole && copiesOf(file).allMatch(Inventory::leaving))
+                .flatMap(file -> file.holders().stream())
+                .filter(heard::containsKey)
+                .collect(Collectors.toSet());
+        Sets.union(claimed, needed).forEach(holder -> session.files().claim(holder, needed.contains(holder)));
+        claimed = needed;
+    }
+
+    private static Stream<StoredFile> filesOf(Checkpoints.Saved saved) {
+        return Stream.concat(
+                saved.manifest().files().stream(), Stream.of(saved.pointer().manifest()));
+    }
+
+    /** A node that has no other to keep a copy makes do with its own. */
+    private boolean lacksCopy(StoredFile file, boolean hasKeeper) {
+        if (hasKeeper) {
+            return copiesOf(file).filter(held -> !held.leaving()).count() < 2;
+        }
+        String self = session.environment().self().name();
+        return copiesOf(file).allMatch(Inventory::leaving)
+                && file.holders().stream().noneMatch(holder -> holder.name().equals(self));
     }
 
     private Stream<Inventory> copiesOf(StoredFile file) {

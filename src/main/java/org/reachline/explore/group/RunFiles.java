@@ -32,6 +32,9 @@ public interface RunFiles {
     /** Gives what a node holds. Fails if it does not say. */
     CompletableFuture<Inventory> inventory(Peer holder);
 
+    /** Tells a node that is leaving whether it has the last copies of a checkpoint, so that it stays while they are fetched. */
+    default void claim(Peer holder, boolean claimed) {}
+
     /** Returns files on this node whose names have a prefix. Unlike all others, their calls block. */
     SpillFiles spillFiles(String prefix);
 

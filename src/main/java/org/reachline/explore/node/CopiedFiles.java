@@ -150,6 +150,12 @@ final class CopiedFiles implements RunFiles {
     }
 
     @Override
+    public void claim(Peer holder, boolean claimed) {
+        // One that is lost is repeated, or ends by itself.
+        var _ = call(holder, Operation.CLAIM, "", Cbor.write(claimed));
+    }
+
+    @Override
     public CompletableFuture<?> sweep(Peer node, Sweep sweep) {
         return isSelf(node)
                 ? CompletableFuture.runAsync(() -> folders.deleteAll(run, sweep::removes), syncs)
@@ -235,6 +241,7 @@ final class CopiedFiles implements RunFiles {
         READ,
         LIST,
         INVENTORY,
+        CLAIM,
         DELETE,
         SWEEP
     }

@@ -64,6 +64,7 @@ final class FileServer {
                 departure.noteWanted();
                 return Cbor.write(departure.hasBegun());
             }
+            case CLAIM -> departure.noteClaim(request.run(), Cbor.read(request.content(), Boolean.class));
             case DELETE -> folders.delete(request.run(), request.name());
             case SWEEP -> folders.deleteAll(request.run(), Cbor.read(request.content(), Sweep.class)::removes);
         }

@@ -122,6 +122,7 @@ public final class NodeExplorer implements AutoCloseable {
     /** Deletes this node's files of a run that will not be resumed. */
     public void discard(String run) {
         host.discard(run);
+        departure.noteClaim(run, false);
         disk.execute(() -> folders.discard(run));
     }
 

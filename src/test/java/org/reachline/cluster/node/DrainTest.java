@@ -3,14 +3,19 @@ package org.reachline.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.leader.ClientRequestHandler;
+import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.Models;
 
 /** A cluster grows and shrinks by what its operator sees and says. */
 class DrainTest {
@@ -37,6 +42,47 @@ class DrainTest {
             assertThat(drained.drain()).isTrue();
         }
         cluster.finish(HOUR_MILLIS);
+    }
+
+    @Test
+    void aSearchOnAllNodesGoesOnWithoutOneThatIsBeingStoppedAndAnotherSuchJobMayBeSentAgain() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.time.pass(600_000);
+        CheckOptions onAll = RollingUpgradeTest.options(4);
+        cluster.submit("ann", onAll, List.of(SimulatedTask.search(0, 3_000, 4)));
+        cluster.time.pass(15_000);
+
+        cluster.nodes.getLast().announceStop();
+        cluster.time.pass(10_000);
+
+        assertThat(cluster.attempts.getLast().spec.members()).hasSize(3);
+        JobSpec another = JobSpec.of(new Submission("key", "bob", "model", Models.sources(""), onAll));
+        assertThatThrownBy(() -> cluster.ask(desk -> desk.submit(another)))
+                .satisfies(failure -> assertThat(Throwables.getRootCause(failure))
+                        .isInstanceOf(RefusedException.class)
+                        .hasMessageContaining("3 are up"));
+    }
+
+    @Test
+    void aNodeThatHoldsCheckpointsIsNotEmptyDuringAnElectionAndAwaitsOnlyThat() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.submit("ann", RollingUpgradeTest.options(4), List.of(SimulatedTask.search(0, 3_000, 4)));
+        cluster.time.pass(120_000);
+        SimulatedNode leaving = cluster.nodes.getLast();
+        leaving.announceStop();
+        cluster.time.pass(20_000);
+        assertThat(leaving.life().seated.keySet()).noneMatch(SimulatedAttempt::running);
+
+        cluster.nodes.subList(0, 3).forEach(SimulatedNode::stop);
+        cluster.time.pass(6_000);
+        assertThat(leaving.drain()).isFalse();
+        assertThat(leaving.expectsLeader()).isTrue();
+
+        cluster.time.pass(10_000);
+        assertThat(leaving.expectsLeader()).isFalse();
+
+        cluster.nodes.subList(0, 3).forEach(SimulatedNode::restart);
+        assertThat(cluster.time.runUntil(leaving::drain, 30_000)).isTrue();
     }
 
     @Test

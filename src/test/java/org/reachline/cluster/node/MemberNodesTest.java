@@ -64,10 +64,14 @@ class MemberNodesTest {
         Files.createSymbolicLink(folder.resolve("c/catalog"), folder.resolve("unmounted/catalog"));
         try (Node member = start(cluster, a);
                 Node _ = start(cluster, b);
-                Node _ = start(cluster, c)) {
+                Node broken = start(cluster, c)) {
             ClusterStatus status = awaitStatus(
                     member, each -> each.nodes().size() == 3 && each.down().equals(List.of("c")));
+            while (!member.isReadyMember()) {
+                Thread.sleep(50);
+            }
 
+            assertThat(broken.isReadyMember()).isFalse();
             assertThat(StatusReport.of(status, List.of(), List.of()))
                     .containsPattern("\nc .* catalog, DOWN")
                     .doesNotContain("MOVED");

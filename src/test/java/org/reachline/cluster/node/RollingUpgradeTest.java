@@ -53,6 +53,20 @@ class RollingUpgradeTest {
         assertThat(cluster.attempts).hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesOfTheOldBuildThatAreLeavingKeepNoSearchOffTheUpgradedOnes(boolean drained) {
+        cluster.nodes.subList(0, 3).forEach(this::upgrade);
+        cluster.time.pass(15_000);
+        cluster.nodes.subList(3, 7).forEach(drained ? SimulatedNode::drain : SimulatedNode::announceStop);
+        cluster.time.pass(1_000);
+
+        cluster.submit("ann", options(3), List.of(SimulatedTask.search(0, 30, 3)));
+
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts.getLast().spec.members()).hasSize(3);
+    }
+
     private void upgrade(SimulatedNode node) {
         node.stop();
         node.release = "next";
@@ -61,7 +75,7 @@ class RollingUpgradeTest {
         cluster.time.pass(5_000);
     }
 
-    private static CheckOptions options(int spread) {
+    static CheckOptions options(int spread) {
         return new CheckOptions(false, CheckOptions.Method.AUTO, spread, Long.MAX_VALUE, false, 5_000);
     }
 }

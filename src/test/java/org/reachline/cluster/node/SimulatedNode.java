@@ -117,6 +117,10 @@ final class SimulatedNode {
         life.worker.sayFarewell(false, life::send);
     }
 
+    boolean expectsLeader() {
+        return life.worker.expectsLeader();
+    }
+
     /** Tells whether it is empty. */
     boolean drain() {
         return life.worker.drain();

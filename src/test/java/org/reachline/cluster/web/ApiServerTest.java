@@ -107,6 +107,18 @@ class ApiServerTest {
     }
 
     @Test
+    void aProbeNeedsNoSecretAndLearnsOnlyWhetherTheMemberIsReady() throws Exception {
+        assertThat(send(request("/ready")).statusCode()).isEqualTo(503);
+
+        server.readyWhile(() -> true);
+
+        HttpResponse<String> reply = send(request("/ready"));
+        assertThat(reply.statusCode()).isEqualTo(204);
+        assertThat(reply.headers().firstValue(KnownMembers.HEADER)).isEmpty();
+        assertThat(send(request("/ready/../api/v1/jobs")).statusCode()).isIn(400, 401, 404);
+    }
+
+    @Test
     void aBrowserIsToldInWordsWhyItGetsNoPage() throws Exception {
         assertThat(send(request("/").setHeader("Accept", "text/html")).body())
                 .startsWith("Reachline cannot show this page");

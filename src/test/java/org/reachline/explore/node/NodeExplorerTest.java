@@ -13,10 +13,14 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,7 +78,6 @@ class NodeExplorerTest {
         List<Assignment.Member> members = Stream.of(names)
                 .map(name -> new Assignment.Member(MemoryNetwork.peer(name), 1))
                 .toList();
-        List<byte[]> entries = List.copyOf(committed);
         return nodes.get(names[0])
                 .start(
                         new Assignment(
@@ -85,18 +88,22 @@ class NodeExplorerTest {
                                 members,
                                 spares,
                                 () -> false),
-                        new CheckpointLog() {
-                            @Override
-                            public List<byte[]> entries() {
-                                return entries;
-                            }
+                        log(Runnable::run));
+    }
 
-                            @Override
-                            public CompletableFuture<Void> commit(byte[] entry) {
-                                committed.push(entry);
-                                return CompletableFuture.completedFuture(null);
-                            }
-                        });
+    private CheckpointLog log(Executor commits) {
+        List<byte[]> entries = List.copyOf(committed);
+        return new CheckpointLog() {
+            @Override
+            public List<byte[]> entries() {
+                return entries;
+            }
+
+            @Override
+            public CompletableFuture<Void> commit(byte[] entry) {
+                return CompletableFuture.runAsync(() -> committed.push(entry), commits);
+            }
+        };
     }
 
     private static void awaitSomeStates(Exploration exploration) {
@@ -158,6 +165,28 @@ class NodeExplorerTest {
         network.leave("c");
 
         assertResumes(start(2, "d"));
+    }
+
+    @Test
+    @Timeout(120)
+    void leavingNodesStayUntilTheLastNodeHasCommittedItsCopiesOfAWaitingCheckpoint() throws InterruptedException {
+        suspendPartWay();
+        List<String> leaving = List.of("a", "b", "c");
+        leaving.forEach(name -> node(name).beginToLeave());
+        node("d").useStandIns(List.of(MemoryNetwork.peer("d")), List.of());
+        BlockingQueue<Runnable> commits = new LinkedBlockingQueue<>();
+        node("d").keep("run", 2, List.of(), log(commits::add));
+
+        Runnable commit = commits.take();
+        Thread.sleep(5_000);
+        assertThat(leaving).allMatch(name -> node(name).shouldLinger());
+        commit.run();
+        while (leaving.stream().anyMatch(name -> node(name).shouldLinger())) {
+            Thread.sleep(50);
+        }
+
+        leaving.forEach(network::leave);
+        assertResumes(start(3, "d"));
     }
 
     @ParameterizedTest

@@ -120,6 +120,11 @@ final class BatchingLead implements Catalog.Lead {
     }
 
     @Override
+    public boolean needs(String node) {
+        return healer.needs(node);
+    }
+
+    @Override
     public long freeBytes() {
         return replica.freeBytesOfMajority();
     }

@@ -31,6 +31,11 @@ public interface Catalog {
         return List.of();
     }
 
+    /** Returns how much longer than usual a request that writes may take, since the members' disks are slow. */
+    default Duration slack() {
+        return Duration.ZERO;
+    }
+
     /** Returns the id of the catalog that this node belongs to, be it a member or not. A cluster's first has the empty id. */
     default String id() {
         return "";
@@ -86,6 +91,11 @@ public interface Catalog {
         /** Returns the nodes that the operator has named, which are the present members unless workers stand in for some. It reads like {@link #get}. */
         default List<Peer> named(List<Peer> members) {
             return members;
+        }
+
+        /** Tells whether a node that is being drained must go on running for now, since it is a stand-in. It reads like {@link #get}. */
+        default boolean needs(String node) {
+            return false;
         }
 
         /** Completes once a majority has confirmed, after this call, that this lead stands. All that it has inherited is then durable too. */

@@ -205,6 +205,11 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     }
 
     @Override
+    public Duration slack() {
+        return runner.slack();
+    }
+
+    @Override
     public List<Peer> listedMembers() {
         return seat.roster().map(roster -> roster.group().members()).orElse(List.of());
     }

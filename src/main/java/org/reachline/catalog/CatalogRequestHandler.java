@@ -180,7 +180,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                 .send(
                         transport,
                         leader.name().equals(transport.self().name()) ? transport.self() : leader,
-                        Census.TIMEOUT);
+                        Census.TIMEOUT.plus(runner.slack()));
     }
 
     private BatchingLead requireLead() throws IOException {

@@ -33,6 +33,12 @@ record Census(Map<Peer, MemberStanding> answers) {
                 node -> node.roster() == null || node.roster().lineage().covers(id)));
     }
 
+    /** Returns the timeout of a call that waits for the members' syncs. */
+    Duration timeoutForSyncs() {
+        return TIMEOUT.plusMillis(
+                standings().mapToLong(MemberStanding::slackMillis).max().orElse(0));
+    }
+
     Optional<MemberStanding> of(Peer node) {
         return Optional.ofNullable(answers.get(Group.addressOf(node)));
     }

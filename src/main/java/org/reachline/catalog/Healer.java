@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,7 +26,9 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
+import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.concurrent.ThreadStarter;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -70,6 +73,9 @@ final class Healer {
 
     /** A new leader may have followed one that has removed itself, and has the list of members still to issue. */
     private volatile boolean isHandingOver = true;
+
+    /** For each stand-in that was seen to be leaving, whether it may stop now. */
+    private final Map<String, Boolean> mayStop = new ConcurrentHashMap<>();
 
     Healer(Transport transport, Replica replica, Catalog.Lead lead, String catalogId, MemberTuning tuning) {
         this.transport = transport;
@@ -118,6 +124,12 @@ final class Healer {
         return isHandingOver;
     }
 
+    /** Tells whether a node that is being drained is a stand-in that has yet to be released, or without which no majority would be left. */
+    boolean needs(String name) {
+        Boolean known = mayStop.get(name);
+        return known == null ? appointmentsAmong(replica.members()).appointed().contains(name) : !known;
+    }
+
     Group named() {
         Group members = replica.members();
         return appointmentsAmong(members).named(members);
@@ -148,6 +160,10 @@ final class Healer {
                 step(requireNonNull(workers.get()));
             } catch (IOException | RuntimeException e) {
                 LOG.debug("Could not look after the catalog's members", e);
+                // A lead that ends fails a step in any way.
+                if (!Completions.endsWithin(lead.ended(), STEP)) {
+                    Defects.note("looking after the catalog's members", e);
+                }
             }
             Uninterruptibles.sleepUninterruptibly(STEP);
         }
@@ -160,6 +176,12 @@ final class Healer {
         Group members = settled.orElseGet(replica::members);
         MemberPlan plan = planFor(members, latest);
         isHandingOver = plan.awaitsHandOver() || (isHandingOver && (settled.isEmpty() || !isListStored(members)));
+        mayStop.keySet().retainAll(latest.leaving());
+        for (String name : Sets.intersection(
+                        latest.leaving(), Sets.union(plan.appointments().appointed(), mayStop.keySet()))
+                .immutableCopy()) {
+            mayStop.put(name, !isHandingOver && (members.member(name).isEmpty() || plan.outlastsThoseLeaving()));
+        }
         if (settled.isPresent()) {
             Optional<Peer> change = plan.next(worker -> isProven(worker) && hasRoom(worker, plan.appointments()));
             if (change.isPresent()) {

@@ -60,6 +60,11 @@ record MemberPlan(
                 && next(_ -> true).isPresent();
     }
 
+    /** Tells whether a majority answers without the stand-ins that are leaving. */
+    boolean outlastsThoseLeaving() {
+        return members.hasMajority(member -> !isQuiet(member) && !isLeaving(member));
+    }
+
     /** Chooses among those without whom a majority still answers. */
     private Optional<Peer> firstToGo(Predicate<Peer> mayGo) {
         return members.members().stream()

@@ -44,7 +44,7 @@ final class OlderDiskWatch {
                 && before.isBeyond(run.origin())
                 && before.changedAtMillis() != run.origin().changedAtMillis()) {
             var testimony = new CatalogRequest.Testify(transport.self().name(), run.origin(), before);
-            var _ = testimony.call(transport, member.node(), Census.TIMEOUT);
+            var _ = testimony.call(transport, member.node(), Census.TIMEOUT.plusMillis(member.slackMillis()));
             report(testimony);
         }
         seen = run.now();

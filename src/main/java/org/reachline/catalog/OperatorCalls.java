@@ -85,7 +85,7 @@ final class OperatorCalls {
                 .filter(node -> census.has(node, standing -> standing.run() != null))
                 .toList();
         return !new CatalogRequest.ConfirmLeader()
-                .sendToAll(transport, running, Census.TIMEOUT)
+                .sendToAll(transport, running, census.timeoutForSyncs())
                 .isEmpty();
     }
 

@@ -53,6 +53,10 @@ final class ReplicaRunner {
         return Optional.ofNullable(replica).filter(run -> run.failure().isEmpty());
     }
 
+    Duration slack() {
+        return replica().map(Replica::slack).orElse(Duration.ZERO);
+    }
+
     Optional<SoleRun> soleRun() {
         CatalogRequest.Start start = founding;
         if (start == null) {

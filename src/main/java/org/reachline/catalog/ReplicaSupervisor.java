@@ -152,6 +152,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                         .map(Replica::electsSlowly)
                         .orElseGet(() -> seat.isAdmitted() || runner.isChanging() || copies.servesFounder()),
                 founder.awaitsRecovery() || isCatalogOfFileLost,
+                runner.slack().toMillis(),
                 runner.replica().map(Replica::glance).orElse(null),
                 runner.soleRun().orElse(null));
     }
@@ -313,7 +314,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 .toList();
         Map<String, RunStanding> answers = new HashMap<>();
         new CatalogRequest.Ask(self, guard.run())
-                .sendToAll(transport, others, Census.TIMEOUT)
+                .sendToAll(transport, others, poller.last().timeoutForSyncs())
                 .forEach((member, run) -> answers.put(member.name(), run));
         return new Survey(claim.group(), answers).confirmedLeader();
     }

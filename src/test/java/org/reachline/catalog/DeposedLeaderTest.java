@@ -33,6 +33,7 @@ class DeposedLeaderTest {
                             before.group(),
                             CatalogRequest.Raft.Kind.SNAPSHOT,
                             0,
+                            0,
                             lateSnapshot(leader, before))
                     .send(group.network.join("deposed"), MemoryNetwork.peer(leader), Duration.ofMinutes(1))
                     .join()

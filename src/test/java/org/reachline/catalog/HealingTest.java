@@ -87,6 +87,21 @@ class HealingTest {
     }
 
     @Test
+    void aStandInThatIsDrainedIsNeededUntilItIsNoMember() throws IOException {
+        try (TestGroup group = withStandInForA()) {
+            String leader = group.leader();
+            assertThat(await(group.member(leader)::lead).needs("w")).isTrue();
+
+            group.leaving.add("w");
+
+            awaitTrue(() -> group.leads().values().stream().anyMatch(lead -> !lead.needs("w")));
+            group.cutPower();
+            group.start(List.of("b", "c"));
+            assertThat(group.get("job")).isEqualTo("acknowledged");
+        }
+    }
+
+    @Test
     void aColdStartWithoutTheStandInNeedsOnlyTheOperatorsWord() throws Exception {
         try (TestGroup group = withStandInForA()) {
             group.cutPower();

@@ -80,7 +80,7 @@ class OlderDiskWatchTest {
                 new Reach(new GroupId(1, 1), new Position(1, 5), 1),
                 new Reach(new GroupId(serial, 1), new Position(serial, 5), serial));
         return new MemberStanding(
-                file.members().getFirst(), 1, file, roster, true, true, roster, 1, false, false, null, run);
+                file.members().getFirst(), 1, file, roster, true, true, roster, 1, false, false, 0, null, run);
     }
 
     private static void awaitWitness(TestGroup group) throws IOException, InterruptedException {

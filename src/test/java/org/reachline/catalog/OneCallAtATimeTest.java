@@ -40,7 +40,7 @@ class OneCallAtATimeTest {
                             CatalogRequest.Raft.Kind.APPEND,
                             CatalogRequest.Raft.Kind.VOTE,
                             CatalogRequest.Raft.Kind.SNAPSHOT)
-                    .map(kind -> new CatalogRequest.Raft(caller.self(), 0, id, kind, 0, new byte[0])
+                    .map(kind -> new CatalogRequest.Raft(caller.self(), 0, id, kind, 0, 0, new byte[0])
                             .send(caller, MemoryNetwork.peer(follower), Duration.ofMinutes(1)))
                     .toList();
             assertThat(calls.get()).allMatch(TestGroup::succeeds);

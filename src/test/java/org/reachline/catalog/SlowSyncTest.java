@@ -1,6 +1,7 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.testing.MemoryNetwork.peer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -86,6 +87,46 @@ class SlowSyncTest {
                 assertThat(group.admin().replace(followers.getFirst(), peer("w")))
                         .hasSize(3)
                         .contains(peer("w"));
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
+    @Test
+    void aRecoveryLeavesACatalogAloneThoughEverySyncOutlastsACall(@TempDir Path root) throws Exception {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            Duration sync = Census.TIMEOUT.plusMillis(500);
+            slowDown(disks, sync, _ -> true);
+            try {
+                group.put("job", "acknowledged");
+
+                assertThatThrownBy(() -> group.admin().recover(List.of(), false))
+                        .hasMessageContaining("needs no recovery");
+                assertThat(group.names)
+                        .allMatch(name -> group.member(name).slack().compareTo(sync) > 0);
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
+    @Test
+    void aNewcomerTakesItsCopyThoughEachOfItsSyncsOutlastsACall(@TempDir Path root) throws Exception {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "acknowledged");
+            Path copy = group.folder("w").resolve("1");
+            slowDown(
+                    disks,
+                    Duration.ofMillis(3_200),
+                    file -> file.startsWith(copy.resolve("arriving"))
+                            || (file.startsWith(copy)
+                                    && file.getFileName().toString().startsWith("log_")));
+            try {
+                assertThat(group.add("w")).hasSize(4);
             } finally {
                 disks.mend();
             }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
@@ -89,6 +90,7 @@ final class LeftoverCollector {
                 }
             } catch (IOException | RuntimeException e) {
                 LOG.debug("Could not check whether {} of {} is merged", leftover.folder(), leftover.node(), e);
+                Defects.note("the check of " + leftover.folder(), e);
             }
         }
         return latest;
@@ -126,6 +128,7 @@ final class LeftoverCollector {
         } catch (IOException | RuntimeException e) {
             // A lead that ends fails the merge too. The copy then still waits, and the next leader starts with it.
             if (stillLeadsAfterPause()) {
+                Defects.note("the merge of " + leftover.folder(), e);
                 String cause = requireNonNullElse(e.getMessage(), e.toString());
                 if (!cause.equals(leftover.cause())) {
                     LOG.warn("Could not merge {} of {}: {}", leftover.folder(), leftover.node(), cause);

@@ -60,8 +60,9 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
     /** Asks for values of the copy with a digest. */
     record ReadValues(long digest, List<String> keys) implements CatalogRequest<ValuePage> {}
 
-    /** One of Ratis's own calls. A vote is asked for with the ticket that came with an earlier reply. */
-    record Raft(Peer caller, long callersTicket, GroupId group, Kind kind, long ticket, byte[] message)
+    /** One of Ratis's own calls. A vote is asked for with the ticket that came with an earlier reply. A leader tells how long its last write took. */
+    record Raft(
+            Peer caller, long callersTicket, GroupId group, Kind kind, long ticket, long writeMillis, byte[] message)
             implements CatalogRequest<Raft.Reply> {
         public enum Kind {
             VOTE,
@@ -73,7 +74,7 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
         public record Reply(long ticket, long freeBytes, byte[] message) {}
     }
 
-    /** Asks whether a member is writing a leader's entries to its disk just now. The answer needs no disk. */
+    /** Asks whether a member is writing a leader's entries or snapshot to its disk just now. The answer needs no disk. */
     record IsAppending(String leader, GroupId group) implements CatalogRequest<Boolean> {}
 
     /** Asks whether a member has lost the leader of this term too, and would have the named one stand for election. */

@@ -14,6 +14,7 @@ import org.reachline.platform.transport.Peer;
  * @param pledge the {@linkplain GroupId#random group} that it waits for, is joining or runs in, or else 0
  * @param busy whether it is closing, reading, seeding or opening a copy, or electing with slow syncs, which may take long
  * @param awaitsRecovery whether it has found that the members' disks may lack writes, so that only a recovery starts the catalog
+ * @param slackMillis how much longer than usual a call that waits for syncs may take
  */
 public record MemberStanding(
         Peer node,
@@ -26,6 +27,7 @@ public record MemberStanding(
         long pledge,
         boolean busy,
         boolean awaitsRecovery,
+        long slackMillis,
         @Nullable RunStanding run,
         @Nullable SoleRun sole) {
     public boolean runsIn(GroupId group) {

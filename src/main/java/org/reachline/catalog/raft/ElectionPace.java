@@ -16,7 +16,7 @@ import org.reachline.catalog.disk.DiskProbe;
 final class ElectionPace {
     private static final int SYNCS_PER_TIMEOUT = 3;
 
-    /** A member may sleep through a whole timeout after its disk has come back. */
+    /** A member may sleep through a whole timeout after its disk has come back. So it goes beyond this part only after two slow syncs in a row. */
     private static final int TIMEOUTS_PER_DISK_PATIENCE = 3;
 
     private final RaftServer.Division division;
@@ -29,6 +29,7 @@ final class ElectionPace {
     private final Stopwatch sinceProbe = Stopwatch.createUnstarted();
     private CompletableFuture<Duration> probing = CompletableFuture.completedFuture(Duration.ZERO);
     private Duration lastSync = Duration.ZERO;
+    private Duration syncBefore = Duration.ZERO;
     private volatile Duration timeout;
 
     ElectionPace(RaftServer.Division division, MemberTuning tuning, DiskProbe probe) {
@@ -56,11 +57,7 @@ final class ElectionPace {
 
     /** Is to be called about ten times a second. */
     void review(boolean hasLeader) {
-        Duration wanted = Comparators.max(
-                tuning.electionTimeout(),
-                Comparators.min(
-                        hasLeader ? Duration.ZERO : timeOfASync().multipliedBy(SYNCS_PER_TIMEOUT),
-                        tuning.diskPatience().dividedBy(TIMEOUTS_PER_DISK_PATIENCE)));
+        Duration wanted = Comparators.max(tuning.electionTimeout(), hasLeader ? Duration.ZERO : timeForSyncs());
         if (wanted.compareTo(timeout) > 0) {
             timeout = wanted;
             RaftSettings.setFirstElectionTimeout(division.getRaftServer().getProperties(), wanted);
@@ -74,10 +71,22 @@ final class ElectionPace {
         }
     }
 
+    private Duration timeForSyncs() {
+        Duration patience = tuning.diskPatience();
+        Duration forLatest = timeOfASync().multipliedBy(SYNCS_PER_TIMEOUT);
+        Duration forLasting = Comparators.min(lastSync, syncBefore).multipliedBy(SYNCS_PER_TIMEOUT);
+        return Comparators.max(
+                Comparators.min(forLatest, patience.dividedBy(TIMEOUTS_PER_DISK_PATIENCE)),
+                Comparators.min(forLasting, patience));
+    }
+
     /** A probe that is under way counts with its time so far. */
     private Duration timeOfASync() {
         if (probing.isDone()) {
-            lastSync = probing.join();
+            if (!probing.join().equals(lastSync)) {
+                syncBefore = lastSync;
+                lastSync = probing.join();
+            }
             if (!sinceProbe.isRunning() || sinceProbe.elapsed().compareTo(tuning.electionTimeout()) >= 0) {
                 sinceProbe.reset().start();
                 Stopwatch time = Stopwatch.createStarted();

@@ -3,6 +3,7 @@ package org.reachline.catalog.raft;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.ClientId;
@@ -37,15 +38,15 @@ final class RaftClient {
         this.group = group;
     }
 
-    /** Returns once the changes are committed and applied, in this term. */
-    void write(long term, byte[] changes) throws IOException {
+    /** Returns once the changes are committed and applied, in this term. The slack allows for slow disks. */
+    void write(long term, byte[] changes, Duration slack) throws IOException {
         long madeAtMillis = System.currentTimeMillis();
         int start = 0;
         do {
             int length = Math.min(LogPart.MAX_BYTES, changes.length - start);
             ByteString slice = UnsafeByteOperations.unsafeWrap(changes, start, length);
             start += length;
-            write(new LogPart(term, madeAtMillis, start == changes.length, slice));
+            write(new LogPart(term, madeAtMillis, start == changes.length, slice), slack);
         } while (start < changes.length);
     }
 
@@ -67,26 +68,31 @@ final class RaftClient {
     }
 
     void stepDown() throws IOException {
-        await(server.transferLeadershipAsync(new TransferLeadershipRequest(
-                client, server.getId(), group, CallId.getAndIncrement(), null, TIMEOUT_MILLIS)));
+        await(
+                server.transferLeadershipAsync(new TransferLeadershipRequest(
+                        client, server.getId(), group, CallId.getAndIncrement(), null, TIMEOUT_MILLIS)),
+                Duration.ZERO);
     }
 
-    private void write(LogPart part) throws IOException {
-        RaftClientReply reply = await(server.submitClientRequestAsync(RaftClientRequest.newBuilder()
-                .setClientId(client)
-                .setServerId(server.getId())
-                .setGroupId(group)
-                .setCallId(CallId.getAndIncrement())
-                .setType(RaftClientRequest.writeRequestType())
-                .setMessage(Message.valueOf(part.encode()))
-                .build()));
+    private void write(LogPart part, Duration slack) throws IOException {
+        RaftClientReply reply = await(
+                server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                        .setClientId(client)
+                        .setServerId(server.getId())
+                        .setGroupId(group)
+                        .setCallId(CallId.getAndIncrement())
+                        .setType(RaftClientRequest.writeRequestType())
+                        .setMessage(Message.valueOf(part.encode()))
+                        .build()),
+                slack);
         if (!TableMachine.APPLIED.getContent().equals(reply.getMessage().getContent())) {
             throw new IOException("term " + part.leadTerm() + " has ended");
         }
     }
 
-    private static RaftClientReply await(CompletableFuture<RaftClientReply> future) throws IOException {
-        RaftClientReply reply = IOUtils.getFromFuture(future, () -> "a request to the catalog's log", TIMEOUT);
+    private static RaftClientReply await(CompletableFuture<RaftClientReply> future, Duration slack) throws IOException {
+        RaftClientReply reply = IOUtils.getFromFuture(
+                future, () -> "a request to the catalog's log", TIMEOUT.add(slack.toMillis(), TimeUnit.MILLISECONDS));
         if (!reply.isSuccess()) {
             throw new IOException(reply.getException());
         }

@@ -36,7 +36,7 @@ final class RaftGate {
     private final LeaderWatch leaderWatch;
     private final Replica replica;
 
-    /** The write of a leader's entries that is under way. */
+    /** The write of a leader's entries or snapshot that is under way. */
     private volatile @Nullable Append append;
 
     private record Append(String leader, long beganNanos) {}
@@ -132,10 +132,20 @@ final class RaftGate {
         InstallSnapshotRequestProto.SnapshotChunkProto chunk = request.getSnapshotChunk();
         Position position = RaftTypes.position(chunk.getTermIndex());
 
-        if (chunk.getRequestIndex() == 0) {
-            machine.snapshots().clearArrivals();
-            dropConflictingEntries(position);
+        append = new Append(request.getServerRequest().getRequestorId().toStringUtf8(), System.nanoTime());
+        try {
+            if (chunk.getRequestIndex() == 0) {
+                machine.snapshots().clearArrivals();
+                dropConflictingEntries(position);
+            }
+            return takeIn(request);
+        } finally {
+            append = null;
         }
+    }
+
+    private InstallSnapshotReplyProto takeIn(InstallSnapshotRequestProto request) throws IOException {
+        InstallSnapshotRequestProto.SnapshotChunkProto chunk = request.getSnapshotChunk();
         try {
             InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
             if (reply.getResult() == InstallSnapshotResult.SUCCESS) {

@@ -172,14 +172,19 @@ final class RaftLinks implements RaftServerRpc {
         if (isNewcomer) {
             setbacks.requireFew();
         }
-        Duration timeout = kind == CatalogRequest.Raft.Kind.VOTE ? replica.voteTimeout() : TIMEOUT;
-        boolean mayWaitForSync = kind == CatalogRequest.Raft.Kind.APPEND && !isNewcomer;
+        boolean mayWaitForSync = kind != CatalogRequest.Raft.Kind.VOTE;
         CompletableFuture<CatalogRequest.Raft.Reply> sent = new CatalogRequest.Raft(
-                        transport.self(), own.ticket(), own.group(), kind, ticket, message.toByteArray())
-                .send(transport, peer, mayWaitForSync ? syncWait.longest() : timeout);
+                        transport.self(),
+                        own.ticket(),
+                        own.group(),
+                        kind,
+                        ticket,
+                        replica.writeMillis(),
+                        message.toByteArray())
+                .send(transport, peer, mayWaitForSync ? syncWait.longest() : replica.voteTimeout());
         // A member whose disk takes longer than this is shown as down, although the wait goes on.
         var _ = sent.copy()
-                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .orTimeout(TIMEOUT.plus(replica.slack()).toMillis(), TimeUnit.MILLISECONDS)
                 .whenComplete((_, failure) -> noteOutcome(name, failure == null));
         CompletableFuture<byte[]> reply = sent.whenComplete((_, failure) -> {
                     noteOutcome(name, failure == null);

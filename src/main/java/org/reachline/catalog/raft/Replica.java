@@ -2,6 +2,7 @@ package org.reachline.catalog.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
@@ -48,6 +49,12 @@ public final class Replica implements AutoCloseable {
     /** The {@link #failure} of a run that has had no fault. */
     public static final String CLOSED = "it is closed";
 
+    /** A request may need two writes, and each may wait for the one before it. */
+    private static final int WRITES_PER_REQUEST = 4;
+
+    /** Stays below the time after which a client takes its connection for lost. */
+    private static final Duration MOST_SLACK = Duration.ofSeconds(24);
+
     /** A look at the table. */
     public interface Reader<T> {
         T read(Table table) throws IOException;
@@ -76,6 +83,9 @@ public final class Replica implements AutoCloseable {
     private final AtomicReference<@Nullable Peer> joining = new AtomicReference<>();
     private volatile @Nullable String failure;
     private volatile boolean caughtUp;
+
+    /** How long the last write took, as its leader has measured. */
+    private volatile long writeMillis;
 
     /** Starts from a copy of the group that admits it. Throws {@link DamageException} if that copy is damaged. */
     public Replica(Transport transport, Copy copy, Admission admission, Notebook notebook, MemberTuning tuning)
@@ -206,6 +216,15 @@ public final class Replica implements AutoCloseable {
         return pace.isStretched();
     }
 
+    /** Returns the time to add to the timeout of a call that waits for syncs. A disk that hangs adds none, since only a write that has ended counts. */
+    public Duration slack() {
+        return Comparators.min(Duration.ofMillis(WRITES_PER_REQUEST * writeMillis), MOST_SLACK);
+    }
+
+    long writeMillis() {
+        return writeMillis;
+    }
+
     /** Returns how long a vote may take. */
     Duration voteTimeout() {
         return Comparators.max(RaftLinks.TIMEOUT, pace.timeout());
@@ -264,6 +283,9 @@ public final class Replica implements AutoCloseable {
         synchronized (calls) {
             checkState(call.group().equals(group), "this member runs in another group");
             requireRunning();
+            if (call.kind() != CatalogRequest.Raft.Kind.VOTE) {
+                writeMillis = call.writeMillis();
+            }
             byte[] reply = gate.answer(call);
             noteTicket(call.callersTicket());
             noteWord(last());
@@ -273,7 +295,9 @@ public final class Replica implements AutoCloseable {
 
     /** Blocks until {@link Changes} are durable on a majority and applied here. For one thread in each term. */
     public void write(long term, byte[] changes) throws IOException {
-        client.write(term, changes);
+        Stopwatch time = Stopwatch.createStarted();
+        client.write(term, changes, slack());
+        writeMillis = time.elapsed().toMillis();
         noteOwnWord();
     }
 

@@ -188,8 +188,11 @@ public final class ClientRequestHandler {
                 leftovers.get()));
     }
 
+    /** A node is released once the leader has no work on it, and the catalog can do without it. */
+    public record NodeToDrain(Peer peer, boolean isReleased) {}
+
     /** Fails unless the node is up, and another would be left to take work. It counts as drained at once, since the next request may come before its own word. */
-    public CompletableFuture<ClusterStatus.NodeStatus> nodeToDrain(String name) {
+    public CompletableFuture<NodeToDrain> nodeToDrain(String name) {
         return confirmed(() -> {
             List<ClusterStatus.NodeStatus> nodes = scheduler.nodes();
             ClusterStatus.NodeStatus node = nodes.stream()
@@ -198,7 +201,7 @@ public final class ClientRequestHandler {
                     .orElse(null);
             if (node != null && !ClusterStatus.worksOnlyOn(List.of(name), nodes)) {
                 scheduler.drain(name);
-                return node;
+                return new NodeToDrain(node.peer(), node.draining() && node.busyThreads() == 0 && !catalog.needs(name));
             }
             requireSettled();
             throw new ConflictException(

@@ -98,12 +98,13 @@ public final class Node implements AutoCloseable {
                         .filter(leader -> !leader.name().equals(self.name()))
                         .isPresent()));
         Roles roles = new Roles(self, catalog, leftovers, worker, loop, LedgerLimits.DEFAULT);
-        transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
+        transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp, catalog::slack)::serve);
         jobs = new RemoteJobService(
                 transport,
                 () -> catalog.isMember() ? catalog.leader() : worker.leader(),
                 catalog::isInCatalog,
-                catalog::listedMembers);
+                catalog::listedMembers,
+                catalog::slack);
         graphs = new StretchRelay(transport, jobs, engine.graphs());
         transport.converse(Topic.SCHEDULE, loop.start(roles));
     }

@@ -1,6 +1,7 @@
 package org.reachline.cluster.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ public final class Readiness {
      * Fails if the leader will never take it.
      */
     public static CompletableFuture<Boolean> of(Peer node, boolean asMember, Transport transport) {
-        return new RemoteJobService(transport, () -> Optional.of(node), String::isEmpty, List::of)
+        return new RemoteJobService(transport, () -> Optional.of(node), String::isEmpty, List::of, () -> Duration.ZERO)
                 .ready(asMember)
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof RefusedException refusal
                         ? CompletableFuture.failedFuture(

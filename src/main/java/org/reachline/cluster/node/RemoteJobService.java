@@ -22,6 +22,7 @@ import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.leader.ClientRequestHandler;
 import org.reachline.cluster.leader.JobListing;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.JobSpec;
@@ -60,6 +61,7 @@ final class RemoteJobService implements JobService {
     private final Supplier<Optional<Peer>> leader;
     private final Predicate<String> catalogIds;
     private final Supplier<List<Peer>> members;
+    private final Supplier<Duration> slack;
     private final Semaphore largeResults;
 
     /** Runs from the first of the latest calls that have all found no leader. */
@@ -71,12 +73,14 @@ final class RemoteJobService implements JobService {
             Transport transport,
             Supplier<Optional<Peer>> leader,
             Predicate<String> catalogIds,
-            Supplier<List<Peer>> members) {
+            Supplier<List<Peer>> members,
+            Supplier<Duration> slack) {
         this(
                 transport,
                 leader,
                 catalogIds,
                 members,
+                slack,
                 new Semaphore(LARGE_RESULTS, true),
                 new AtomicReference<>(),
                 UnaryOperator.identity());
@@ -87,6 +91,7 @@ final class RemoteJobService implements JobService {
             Supplier<Optional<Peer>> leader,
             Predicate<String> catalogIds,
             Supplier<List<Peer>> members,
+            Supplier<Duration> slack,
             Semaphore largeResults,
             AtomicReference<@Nullable Stopwatch> leaderless,
             UnaryOperator<ClientRequest> asCaller) {
@@ -94,6 +99,7 @@ final class RemoteJobService implements JobService {
         this.leader = leader;
         this.catalogIds = catalogIds;
         this.members = members;
+        this.slack = slack;
         this.largeResults = largeResults;
         this.leaderless = leaderless;
         this.asCaller = asCaller;
@@ -116,6 +122,7 @@ final class RemoteJobService implements JobService {
                 leader,
                 catalogIds,
                 members,
+                slack,
                 largeResults,
                 leaderless,
                 request -> new ClientRequest.WithToken(digest, request));
@@ -190,12 +197,11 @@ final class RemoteJobService implements JobService {
 
     @Override
     public CompletableFuture<Boolean> drain(String name) {
-        return call(new ClientRequest.GetNodeToDrain(name), ClusterStatus.NodeStatus.class)
+        return call(new ClientRequest.GetNodeToDrain(name), ClientRequestHandler.NodeToDrain.class)
                 .thenCompose(node -> {
-                    // Until the leader knows, it may give more work to a node that is empty.
                     return sendTo(node.peer(), "the node", new ClientRequest.Drain(), Duration.ZERO)
                             .thenApply(response -> response.value(Boolean.class))
-                            .thenApply(empty -> empty && node.draining() && node.busyThreads() == 0);
+                            .thenApply(empty -> empty && node.isReleased());
                 });
     }
 
@@ -309,7 +315,11 @@ final class RemoteJobService implements JobService {
 
     private CompletableFuture<Response> sendTo(Peer to, String role, ClientRequest request, Duration wait) {
         return transport
-                .call(to, Topic.SCHEDULE, Cbor.write(request), wait.plus(RequestServer.TIME_LIMIT))
+                .call(
+                        to,
+                        Topic.SCHEDULE,
+                        Cbor.write(request),
+                        wait.plus(RequestServer.TIME_LIMIT).plus(slack.get()))
                 .exceptionally(_ -> {
                     throw new UnavailableException(role + " " + to.name() + " does not answer");
                 })

@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.reachline.catalog.Catalog;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
@@ -20,7 +22,7 @@ import org.reachline.platform.store.Cbor;
  * Takes requests from the transport to this node's roles. Thread-safe. Every request is answered within a time limit.
  */
 final class RequestServer {
-    /** How long the leader has for a request, beyond the wait that it asks for. */
+    /** How long the leader has for a request, beyond the wait that it asks for, and the {@linkplain Catalog#slack slack} of slow disks. */
     static final Duration TIME_LIMIT = Duration.ofSeconds(5);
 
     private static final int MOST_OPEN_REQUESTS = 20_000;
@@ -28,9 +30,11 @@ final class RequestServer {
     private final EventLoop loop;
     private final Roles roles;
     private final BooleanSupplier catalogReady;
+    private final Supplier<Duration> slack;
     private final AtomicInteger open = new AtomicInteger();
 
-    RequestServer(EventLoop loop, Roles roles, BooleanSupplier catalogReady) {
+    RequestServer(EventLoop loop, Roles roles, BooleanSupplier catalogReady, Supplier<Duration> slack) {
+        this.slack = slack;
         this.loop = loop;
         this.roles = roles;
         this.catalogReady = catalogReady;
@@ -110,9 +114,13 @@ final class RequestServer {
         return inTime(call.apply(term().leader().desk()));
     }
 
+    private <T> CompletableFuture<T> inTime(CompletableFuture<T> answer) {
+        return within(TIME_LIMIT.plus(slack.get()), answer);
+    }
+
     /** The limit is on a copy, since a stage that has timed out skips its work, such as starting a job that was stored late. */
-    static <T> CompletableFuture<T> inTime(CompletableFuture<T> answer) {
-        return answer.copy().orTimeout(TIME_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+    static <T> CompletableFuture<T> within(Duration limit, CompletableFuture<T> answer) {
+        return answer.copy().orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private Roles.Term term() {

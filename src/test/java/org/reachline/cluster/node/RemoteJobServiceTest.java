@@ -43,7 +43,11 @@ class RemoteJobServiceTest {
                         CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS));
             });
             JobService jobs = new RemoteJobService(
-                    network.join("member"), () -> Optional.of(MemoryNetwork.peer("leader")), String::isEmpty, List::of);
+                    network.join("member"),
+                    () -> Optional.of(MemoryNetwork.peer("leader")),
+                    String::isEmpty,
+                    List::of,
+                    () -> Duration.ZERO);
 
             assertThat(IntStream.range(0, CLIENTS)
                             .mapToObj(_ -> jobs.otherResult("j", 1))
@@ -63,7 +67,8 @@ class RemoteJobServiceTest {
                     network.join("member"),
                     () -> Optional.of(MemoryNetwork.peer("elected")).filter(_ -> looks.incrementAndGet() > 1),
                     String::isEmpty,
-                    List::of);
+                    List::of,
+                    () -> Duration.ZERO);
 
             assertThat(jobs.metrics().join()).isEqualTo("served");
         }
@@ -72,7 +77,8 @@ class RemoteJobServiceTest {
     @Test
     void aMemberThatHasLongBeenWithoutALeaderHoldsNoCall() {
         try (MemoryNetwork network = new MemoryNetwork()) {
-            JobService jobs = new RemoteJobService(network.join("member"), Optional::empty, String::isEmpty, List::of);
+            JobService jobs = new RemoteJobService(
+                    network.join("member"), Optional::empty, String::isEmpty, List::of, () -> Duration.ZERO);
 
             assertThatThrownBy(jobs.metrics()::join).hasCauseInstanceOf(UnavailableException.class);
 
@@ -92,7 +98,8 @@ class RemoteJobServiceTest {
                     network.join("member"),
                     () -> Optional.of(MemoryNetwork.peer(leader.get())),
                     String::isEmpty,
-                    List::of);
+                    List::of,
+                    () -> Duration.ZERO);
             CompletableFuture<?> result = jobs.encodedResult("j", Duration.ofSeconds(4));
             leader.set("elected");
 
@@ -117,7 +124,8 @@ class RemoteJobServiceTest {
                     network.join("member"),
                     () -> Optional.of(MemoryNetwork.peer(leader.get())),
                     String::isEmpty,
-                    List::of);
+                    List::of,
+                    () -> Duration.ZERO);
             CompletableFuture<String> result = jobs.metrics();
             leader.set("elected");
 

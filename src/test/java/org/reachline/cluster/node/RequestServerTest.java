@@ -15,7 +15,8 @@ class RequestServerTest {
         CompletableFuture<Void> write = new CompletableFuture<>();
         AtomicBoolean admitted = new AtomicBoolean();
 
-        assertThatThrownBy(RequestServer.inTime(write.thenRun(() -> admitted.set(true)))::join)
+        assertThatThrownBy(
+                        RequestServer.within(RequestServer.TIME_LIMIT, write.thenRun(() -> admitted.set(true)))::join)
                 .hasCauseInstanceOf(TimeoutException.class);
         write.complete(null);
 

@@ -49,3 +49,20 @@ A founder waits longer while a member elects slowly. With syncs of over about 5 
   A busy machine makes a split vote likely. After elections that had failed, two of three runs had no leader in 60 s. The flag is now set at each look, and a further test has that case.
 - **The test was wrong.** An election without any mishap takes eight syncs in a row: two for the votes, five for the new segment of the log, and one for the list of members. One split vote takes more than the two that were left.
   The test now waits as long as the others do, with the syncs slow throughout. Without the pace no election ends, so it still fails then.
+
+## Waits that follow the disk
+
+0.7.0 still had fixed times for requests, for a newcomer, and for calling a disk hung. With syncs of 4 s half of the submissions got 503 (N33), and `catalog recover` would have recovered a catalog that served.
+
+| Wait | It now follows |
+|---|---|
+| A client's request, a confirmation of the lead, a survey | Four times the leader's last write, up to 24 s. The leader tells the followers that time with each call. |
+| A snapshot, and a newcomer's calls | The follower's word that it is at work, as for appends. That includes the opening of its copy, which takes about 13 syncs. |
+| The time after which a disk hangs | 30 s and 20 syncs, as `DiskPace` measures them |
+| An election | Three syncs, now up to 30 s |
+| A founding | 30 s, doubled at each try as before, and 40 syncs |
+
+Only a write or a sync that has ended counts, and a sync only if two in a row were that slow. So a disk that hangs is given up after 30 s, as before. The first request after the disks have slowed can still get 503.
+
+**A wrong guess** was that the calls' timeouts were all. With them mended, a stand-in still never joined at 4 s: Ratis gave it up after 20 s, while it was opening its copy.
+And at 7 s each new leader called its own disk hung, since its first write takes five syncs.

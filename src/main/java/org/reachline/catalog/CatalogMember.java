@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.DiskProbe;
 import org.reachline.catalog.disk.MemoryFolder;
 import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.disk.Seed;
@@ -24,6 +25,7 @@ import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Lineage;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.raft.DiskPace;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.platform.transport.Peer;
@@ -66,9 +68,10 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         seat = new Seat(listing);
         Notebook notebook = new Notebook(memory, listing.certificate(), transport.self(), folder.folder());
         copies = new LocalCopyManager(transport.self(), folder, seat, notebook);
-        runner = new ReplicaRunner(transport, copies, notebook, tuning);
+        runner = new ReplicaRunner(
+                transport, copies, notebook, new DiskPace(new DiskProbe(folder.folder()), tuning), tuning);
         supervisor = new ReplicaSupervisor(transport, folder, seat, copies, runner, notebook, this::lead, tuning);
-        CopyReader reader = new CopyReader(seat, copies, runner, tuning.diskPatience());
+        CopyReader reader = new CopyReader(seat, copies, runner);
         handler = new CatalogRequestHandler(
                 transport, seat, supervisor, runner, copies, reader, folder, notebook, this::batchingLead);
 

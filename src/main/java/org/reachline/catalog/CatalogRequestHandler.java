@@ -128,7 +128,10 @@ final class CatalogRequestHandler implements AutoCloseable {
                     reader.lend(call.digest(), table -> table.valuePage(call.keys()));
                 case CatalogRequest.Ask ask -> replica().answer(ask);
                 case CatalogRequest.Canvass canvass -> replica().answer(canvass);
-                case CatalogRequest.IsAppending question -> replica().answer(question);
+                case CatalogRequest.IsAppending question ->
+                    runner.replica()
+                            .map(run -> run.answer(question))
+                            .orElseGet(() -> seat.pledge() == question.group().random() && runner.isAtWork());
                 case CatalogRequest.Raft call -> answer(call);
                 case CatalogRequest.Regroup(Group wanted, boolean keepsNames) ->
                     requireLead().healer().regroup(wanted, keepsNames).thenApply(_ -> wanted);

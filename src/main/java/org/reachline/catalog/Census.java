@@ -35,7 +35,11 @@ record Census(Map<Peer, MemberStanding> answers) {
 
     /** Returns the timeout of a call that waits for the members' syncs. */
     Duration timeoutForSyncs() {
-        return TIMEOUT.plusMillis(
+        return TIMEOUT.plus(slack());
+    }
+
+    Duration slack() {
+        return Duration.ofMillis(
                 standings().mapToLong(MemberStanding::slackMillis).max().orElse(0));
     }
 

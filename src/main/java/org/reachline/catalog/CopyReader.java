@@ -32,15 +32,14 @@ final class CopyReader {
     private final Seat seat;
     private final LocalCopyManager copies;
     private final ReplicaRunner runner;
-    private final Duration diskPatience;
+
     private final AtomicReference<@Nullable Lent> lent = new AtomicReference<>();
 
-    CopyReader(Seat seat, LocalCopyManager copies, ReplicaRunner runner, Duration diskPatience) {
+    CopyReader(Seat seat, LocalCopyManager copies, ReplicaRunner runner) {
 
         this.seat = seat;
         this.copies = copies;
         this.runner = runner;
-        this.diskPatience = diskPatience;
     }
 
     CatalogRequest.Read.Reply answer(CatalogRequest.Read read) throws IOException {
@@ -53,7 +52,7 @@ final class CopyReader {
         // Files that a run still changes may be read short, and a founder relies on a member's. Those on a disk that
         // has hung for long stand still.
 
-        if (runner.isChanging() && seat.isPledged() && !runner.hasBeenChangingFor(diskPatience)) {
+        if (seat.isPledged() && runner.isAtWork()) {
             throw new IOException("this member is still closing its copy");
         }
         List<Holding> found = running.isPresent()

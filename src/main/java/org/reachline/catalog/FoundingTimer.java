@@ -19,6 +19,9 @@ final class FoundingTimer {
     private static final int MOST_TIMEOUTS_AFTER_FAILURES = 4;
     private static final int MOST_DOUBLINGS = 6;
 
+    /** Seeding and opening a copy, or an election, take about as many syncs as so many requests. */
+    private static final int REQUESTS_PER_FOUNDING = 10;
+
     private enum Stage {
         /** Enough members run for an election. */
         ELECTING,
@@ -63,7 +66,10 @@ final class FoundingTimer {
         Duration patience = switch (now.stage()) {
             case ELECTING -> timeout.multipliedBy(TIMEOUTS_FOR_ELECTION);
             // A large copy may need any time, and a disk that hangs looks the same.
-            case COPYING -> tuning.diskPatience().multipliedBy(1L << Math.min(slowCopies, MOST_DOUBLINGS));
+            case COPYING ->
+                tuning.diskPatience()
+                        .multipliedBy(1L << Math.min(slowCopies, MOST_DOUBLINGS))
+                        .plus(census.slack().multipliedBy(REQUESTS_PER_FOUNDING));
             case PLEDGED -> timeout.multipliedBy(TIMEOUTS_FOR_FOUNDER);
             case IDLE -> Duration.ZERO;
         };

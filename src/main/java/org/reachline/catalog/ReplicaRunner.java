@@ -18,6 +18,7 @@ import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Reach;
 import org.reachline.catalog.protocol.SoleRun;
 import org.reachline.catalog.raft.Admission;
+import org.reachline.catalog.raft.DiskPace;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.platform.transport.Transport;
@@ -32,6 +33,7 @@ final class ReplicaRunner {
     private final LocalCopyManager copies;
     private final Notebook notebook;
     private final MemberTuning tuning;
+    private final DiskPace disk;
     private final Stopwatch sinceReadsFail = Stopwatch.createUnstarted();
     private volatile @Nullable Replica replica;
 
@@ -41,7 +43,8 @@ final class ReplicaRunner {
     private volatile long changingSinceNanos;
     private volatile CatalogRequest.@Nullable Start founding;
 
-    ReplicaRunner(Transport transport, LocalCopyManager copies, Notebook notebook, MemberTuning tuning) {
+    ReplicaRunner(Transport transport, LocalCopyManager copies, Notebook notebook, DiskPace disk, MemberTuning tuning) {
+        this.disk = disk;
         this.transport = transport;
         this.copies = copies;
         this.notebook = notebook;
@@ -53,8 +56,11 @@ final class ReplicaRunner {
         return Optional.ofNullable(replica).filter(run -> run.failure().isEmpty());
     }
 
+    /** Returns the time to add to the timeout of a call that waits for syncs. */
     Duration slack() {
-        return replica().map(Replica::slack).orElse(Duration.ZERO);
+        return replica()
+                .map(Replica::slack)
+                .orElseGet(() -> disk.isLong(timeOfChange()) ? DiskPace.slackFor(disk.lastingSync()) : Duration.ZERO);
     }
 
     Optional<SoleRun> soleRun() {
@@ -75,8 +81,13 @@ final class ReplicaRunner {
         return inUse && replica().isEmpty();
     }
 
-    boolean hasBeenChangingFor(Duration time) {
-        return isChanging() && System.nanoTime() - changingSinceNanos >= time.toNanos();
+    /** The same, unless its disk is taken to hang. */
+    boolean isAtWork() {
+        return isChanging() && !disk.hangsAfter(timeOfChange());
+    }
+
+    private Duration timeOfChange() {
+        return isChanging() ? Duration.ofNanos(System.nanoTime() - changingSinceNanos) : Duration.ZERO;
     }
 
     /** Seeds the group that a founder has started, and runs in it. */

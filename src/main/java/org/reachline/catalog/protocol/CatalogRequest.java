@@ -74,7 +74,7 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
         public record Reply(long ticket, long freeBytes, byte[] message) {}
     }
 
-    /** Asks whether a member is writing a leader's entries or snapshot to its disk just now. The answer needs no disk. */
+    /** Asks whether a member is writing a leader's entries or snapshot to its disk just now, or opening the copy for them. The answer needs no disk. */
     record IsAppending(String leader, GroupId group) implements CatalogRequest<Boolean> {}
 
     /** Asks whether a member has lost the leader of this term too, and would have the named one stand for election. */

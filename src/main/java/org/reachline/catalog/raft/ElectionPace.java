@@ -1,13 +1,10 @@
 package org.reachline.catalog.raft;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import java.lang.reflect.Field;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.RaftServer;
-import org.reachline.catalog.disk.DiskProbe;
 
 /**
  * Stretches the election's timeouts while a member has no leader and its syncs are slow, since each vote waits for one or two of them. This changes
@@ -21,21 +18,17 @@ final class ElectionPace {
 
     private final RaftServer.Division division;
     private final MemberTuning tuning;
-    private final DiskProbe probe;
+    private final DiskPace disk;
 
     /** Ratis fixes its timeouts when it starts. Only those of a first election does it read anew, while this private flag is set. */
     private final AtomicBoolean isFirstElection;
 
-    private final Stopwatch sinceProbe = Stopwatch.createUnstarted();
-    private CompletableFuture<Duration> probing = CompletableFuture.completedFuture(Duration.ZERO);
-    private Duration lastSync = Duration.ZERO;
-    private Duration syncBefore = Duration.ZERO;
     private volatile Duration timeout;
 
-    ElectionPace(RaftServer.Division division, MemberTuning tuning, DiskProbe probe) {
+    ElectionPace(RaftServer.Division division, MemberTuning tuning, DiskPace disk) {
         this.division = division;
         this.tuning = tuning;
-        this.probe = probe;
+        this.disk = disk;
         timeout = tuning.electionTimeout();
         try {
             Field flag = division.getClass().getDeclaredField("firstElectionSinceStartup");
@@ -73,26 +66,10 @@ final class ElectionPace {
 
     private Duration timeForSyncs() {
         Duration patience = tuning.diskPatience();
-        Duration forLatest = timeOfASync().multipliedBy(SYNCS_PER_TIMEOUT);
-        Duration forLasting = Comparators.min(lastSync, syncBefore).multipliedBy(SYNCS_PER_TIMEOUT);
+        Duration forLatest = disk.latestSync().multipliedBy(SYNCS_PER_TIMEOUT);
+        Duration forLasting = disk.lastingSync().multipliedBy(SYNCS_PER_TIMEOUT);
         return Comparators.max(
                 Comparators.min(forLatest, patience.dividedBy(TIMEOUTS_PER_DISK_PATIENCE)),
                 Comparators.min(forLasting, patience));
-    }
-
-    /** A probe that is under way counts with its time so far. */
-    private Duration timeOfASync() {
-        if (probing.isDone()) {
-            if (!probing.join().equals(lastSync)) {
-                syncBefore = lastSync;
-                lastSync = probing.join();
-            }
-            if (!sinceProbe.isRunning() || sinceProbe.elapsed().compareTo(tuning.electionTimeout()) >= 0) {
-                sinceProbe.reset().start();
-                Stopwatch time = Stopwatch.createStarted();
-                probing = probe.start().handle((_, _) -> time.elapsed());
-            }
-        }
-        return probing.isDone() ? lastSync : Comparators.max(lastSync, sinceProbe.elapsed());
     }
 }

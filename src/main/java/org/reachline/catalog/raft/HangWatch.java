@@ -3,6 +3,7 @@ package org.reachline.catalog.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,14 +29,17 @@ final class HangWatch {
     }
 
     private final long patienceNanos;
+    private final Predicate<Duration> hangsAfter;
     private final Supplier<CompletableFuture<?>> probes;
     private CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
     private boolean probing;
     private Progress last = new Progress(0, 0, 0, 0);
     private long lastLookNanos;
     private long stillNanos;
+    private boolean hangs;
 
-    HangWatch(Duration patience, Supplier<CompletableFuture<?>> probes, long nowNanos) {
+    HangWatch(Duration patience, Predicate<Duration> hangsAfter, Supplier<CompletableFuture<?>> probes, long nowNanos) {
+        this.hangsAfter = hangsAfter;
         this.probes = probes;
         patienceNanos = patience.toNanos();
         lastLookNanos = nowNanos;
@@ -43,7 +47,7 @@ final class HangWatch {
 
     /** Is to be called before each call to another member. */
     synchronized void requireAlive(Progress now, long nowNanos) throws IOException {
-        boolean hung = stillNanos >= patienceNanos;
+        boolean hung = hangs;
         stillNanos += Math.clamp(nowNanos - lastLookNanos, 0, patienceNanos / STEPS);
         lastLookNanos = nowNanos;
         boolean answered = probing && probe.isDone();
@@ -55,7 +59,9 @@ final class HangWatch {
             probing = true;
         }
         last = now;
-        if (stillNanos >= patienceNanos) {
+        // An idle disk has stood still for no more than a step before its probe begins.
+        hangs = (probing || now.waitsForDisk()) && hangsAfter.test(Duration.ofNanos(stillNanos));
+        if (hangs) {
             if (!hung) {
                 LOG.warn("This catalog member's disk does not answer. It leaves the lead to the others");
             }

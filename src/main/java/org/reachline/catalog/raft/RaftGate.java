@@ -69,12 +69,12 @@ final class RaftGate {
         return reply.toByteArray();
     }
 
-    /** A write that outlasts the patience is taken to hang, and no longer counts. For any thread. */
-    boolean isAppendingFor(String leader, Duration patience) {
+    /** A write that is taken to hang no longer counts. For any thread. */
+    boolean isAppendingFor(String leader, DiskPace disk) {
         Append current = append;
         return current != null
                 && current.leader().equals(leader)
-                && System.nanoTime() - current.beganNanos() < patience.toNanos();
+                && !disk.hangsAfter(Duration.ofNanos(System.nanoTime() - current.beganNanos()));
     }
 
     private RequestVoteReplyProto vote(Floor floor, long ticket, RequestVoteRequestProto request) throws IOException {

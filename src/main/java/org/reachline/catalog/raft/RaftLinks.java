@@ -181,7 +181,7 @@ final class RaftLinks implements RaftServerRpc {
                         ticket,
                         replica.writeMillis(),
                         message.toByteArray())
-                .send(transport, peer, mayWaitForSync ? syncWait.longest() : replica.voteTimeout());
+                .send(transport, peer, mayWaitForSync ? SyncWait.LONGEST : replica.voteTimeout());
         // A member whose disk takes longer than this is shown as down, although the wait goes on.
         var _ = sent.copy()
                 .orTimeout(TIMEOUT.plus(replica.slack()).toMillis(), TimeUnit.MILLISECONDS)
@@ -190,6 +190,10 @@ final class RaftLinks implements RaftServerRpc {
                     noteOutcome(name, failure == null);
                     if (isNewcomer) {
                         setbacks.note(failure);
+                    }
+                    if (isNewcomer && failure != null) {
+                        // It refuses each call while it opens its copy, and Ratis would give it up for that.
+                        var _ = askIfAppending(peer, own.group());
                     }
                 })
                 .thenApply(answer -> {

@@ -49,12 +49,6 @@ public final class Replica implements AutoCloseable {
     /** The {@link #failure} of a run that has had no fault. */
     public static final String CLOSED = "it is closed";
 
-    /** A request may need two writes, and each may wait for the one before it. */
-    private static final int WRITES_PER_REQUEST = 4;
-
-    /** Stays below the time after which a client takes its connection for lost. */
-    private static final Duration MOST_SLACK = Duration.ofSeconds(24);
-
     /** A look at the table. */
     public interface Reader<T> {
         T read(Table table) throws IOException;
@@ -75,6 +69,7 @@ public final class Replica implements AutoCloseable {
     private final RaftGate gate;
     private final RaftClient client;
     private final HangWatch hangWatch;
+    private final DiskPace disk;
     private final ElectionPace pace;
 
     /** Keeps the calls of other members apart, so that no vote falls between a survey's ticket and its standing. */
@@ -98,11 +93,13 @@ public final class Replica implements AutoCloseable {
         notes = notebook.begin(
                 group, admission.members(), guard.floor().term(), guard.floor().log());
         machine = new TableMachine(copy, admission, this::fail);
-        hangWatch = new HangWatch(tuning.diskPatience(), new DiskProbe(copy.folder())::start, System.nanoTime());
+        DiskProbe probe = new DiskProbe(copy.folder());
+        disk = new DiskPace(probe, tuning);
+        hangWatch = new HangWatch(tuning.diskPatience(), disk::hangsAfter, probe::start, System.nanoTime());
         links = new RaftLinks(transport, guard, this, machine, new SyncWait(tuning));
         RaftServer server = RaftServers.build(self, copy, admission, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(group));
-        pace = new ElectionPace(division, tuning, new DiskProbe(copy.folder()));
+        pace = new ElectionPace(division, tuning, disk);
         membership = new Membership(division, admission, this::last);
         leaderWatch = new LeaderWatch(
                 transport,
@@ -218,7 +215,7 @@ public final class Replica implements AutoCloseable {
 
     /** Returns the time to add to the timeout of a call that waits for syncs. A disk that hangs adds none, since only a write that has ended counts. */
     public Duration slack() {
-        return Comparators.min(Duration.ofMillis(WRITES_PER_REQUEST * writeMillis), MOST_SLACK);
+        return DiskPace.slackFor(electsSlowly() ? disk.lastingSync() : Duration.ofMillis(writeMillis));
     }
 
     long writeMillis() {
@@ -274,9 +271,7 @@ public final class Replica implements AutoCloseable {
     }
 
     public boolean answer(CatalogRequest.IsAppending question) {
-        return question.group().equals(group)
-                && failure == null
-                && gate.isAppendingFor(question.leader(), tuning.diskPatience());
+        return question.group().equals(group) && failure == null && gate.isAppendingFor(question.leader(), disk);
     }
 
     public CatalogRequest.Raft.Reply answer(CatalogRequest.Raft call) throws IOException {

@@ -1,6 +1,5 @@
 package org.reachline.catalog.raft;
 
-import com.google.common.collect.Comparators;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +16,8 @@ import java.util.function.Supplier;
 record SyncWait(MemberTuning tuning) {
     private static final int QUESTIONS_PER_ELECTION_TIMEOUT = 4;
 
-    /** Returns the time after which a disk is taken to hang. */
-    Duration longest() {
-        return Comparators.max(tuning.diskPatience(), RaftLinks.TIMEOUT);
-    }
+    /** Only bounds a call. It is the follower that tells when its disk hangs. */
+    static final Duration LONGEST = Duration.ofMinutes(15);
 
     /** Blocks until a call is done. Fails it once the follower has not said for {@link RaftLinks#TIMEOUT} that it is appending. */
     void await(CompletableFuture<?> call, Supplier<CompletableFuture<Boolean>> isAppending)

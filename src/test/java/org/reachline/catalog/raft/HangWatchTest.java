@@ -11,7 +11,8 @@ import org.reachline.catalog.raft.HangWatch.Progress;
 
 class HangWatchTest {
     private final CompletableFuture<Boolean> probe = new CompletableFuture<>();
-    private final HangWatch watch = new HangWatch(Duration.ofSeconds(30), () -> probe, 0);
+    private final HangWatch watch =
+            new HangWatch(Duration.ofSeconds(30), still -> still.toSeconds() >= 30, () -> probe, 0);
 
     @Test
     void aLongReplayIsNoHang() {

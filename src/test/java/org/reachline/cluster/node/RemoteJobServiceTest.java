@@ -75,6 +75,30 @@ class RemoteJobServiceTest {
     }
 
     @Test
+    void aCallWaitsLongerWhileTheMembersDisksAreSlow() {
+        try (MemoryNetwork network = new MemoryNetwork()) {
+            network.join("leader")
+                    .serve(
+                            Topic.SCHEDULE,
+                            _ -> new CompletableFuture<byte[]>()
+                                    .completeOnTimeout(
+                                            Cbor.write(Response.of("served")),
+                                            RequestServer.TIME_LIMIT
+                                                    .plusSeconds(1)
+                                                    .toMillis(),
+                                            TimeUnit.MILLISECONDS));
+            JobService jobs = new RemoteJobService(
+                    network.join("member"),
+                    () -> Optional.of(MemoryNetwork.peer("leader")),
+                    String::isEmpty,
+                    List::of,
+                    () -> Duration.ofSeconds(24));
+
+            assertThat(jobs.metrics().join()).isEqualTo("served");
+        }
+    }
+
+    @Test
     void aMemberThatHasLongBeenWithoutALeaderHoldsNoCall() {
         try (MemoryNetwork network = new MemoryNetwork()) {
             JobService jobs = new RemoteJobService(

@@ -6,3 +6,4 @@ Listed under "Silently accepted". Found by a tester that is a model.
 - **Cause:** A variable is put in before names are resolved.
 - **Fix:** A formula that reads such a name is refused, with both meanings. Elsewhere the variable can mean only one thing, and stays valid.
 - **Test:** `SlipsTest`.
+- **Missed at first,** and found by a new tester that is a model: a query about a PNML net.

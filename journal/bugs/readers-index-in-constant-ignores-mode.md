@@ -7,3 +7,4 @@ Case `readers-index-in-constant-ignores-mode`. Found by a tester that is a model
 - **Fix:** One rule, in `Shaped`: what is written out remembers the constants that decided it, and is written again where one of them differs. The right side of an assignment is written out by the configuration that reads it. The brackets of a configuration's name cannot follow its modes, since they say which configurations exist, so they are refused if the two readings differ. Refusing every such definition was the other choice, but the manual promises that they follow.
 - **Test:** `ConstantsOfModesTest`.
 - **Cost:** An element that only the top level's range has keeps its definition in a smaller mode, so that bases and modules can still name it.
+- **What the first fix broke or missed,** by a new tester that is a model: a definition without a value in some mode, such as `T[N]` for `N = 0`, refused the model though nothing read it. `--against` listed the derived values as `set` lines. A module could not name an element that only its mode has. `Member.DerivedConstant` mends the first two, and `Constants.forModules` the third.

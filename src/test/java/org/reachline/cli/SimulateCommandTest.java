@@ -66,7 +66,7 @@ class SimulateCommandTest {
                 module Oven { place p = 1  transition t : p[1, 1] -> p }
                 configuration Line[Outage, Recipe] { instance oven : Oven }
                 switch planned : any Recipe -> any Recipe keep all
-                switch cleared : any Recipe -> any Recipe
+                switch cleared[1] : any Recipe -> any Recipe
                 switch fail : AllIn -> any Outage
                 """;
         List<String> listed = Pattern.compile("switch (\\S+) to ")
@@ -81,6 +81,7 @@ class SimulateCommandTest {
         assertThat(simulate(model, "switch Line[Out[2], Bread]").expect(0).out())
                 .contains("to Line[Out[2],Bread]");
         assertThat(simulate(model, "switch cleared").expect(0).out()).contains("cleared[");
+        assertThat(simulate(model, "switch cleared[1]").expect(0).out()).contains("cleared[1][");
     }
 
     @Test

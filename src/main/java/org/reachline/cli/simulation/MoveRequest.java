@@ -17,6 +17,7 @@ import org.reachline.model.InstancePaths;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.ReactionNames;
+import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.model.language.diagnostic.Spelling;
 import org.reachline.semantics.interpreter.Choice;
@@ -58,19 +59,21 @@ record MoveRequest(
         Model model = view.run().model();
         List<Choice> open = view.run().choices(SimulationView.MOST_CHOICES).stream()
                 .filter(choice -> choice.earliest() instanceof Move.Reconfigure(long _, int index)
-                        && Stream.of(
-                                        model.switches().get(index).name(),
-                                        model.switches().get(index).name().replaceFirst("\\[.*", ""),
-                                        model.configurations()
-                                                .get(model.switches().get(index).target())
-                                                .name())
-                                .anyMatch(name -> names.equals(List.of(name))))
+                        && namesOf(model.switches().get(index), model).anyMatch(name -> names.equals(List.of(name))))
                 .toList();
         checkArgument(
                 !open.isEmpty(),
                 "no switch %s, or to a configuration of that name, is open; 'list' shows the choices",
                 String.join(" ", names));
         return atItsMoment(open);
+    }
+
+    private static Stream<String> namesOf(Switch change, Model model) {
+        String target = model.configurations().get(change.target()).name();
+        String ends =
+                "[%s,%s]".formatted(model.configurations().get(change.source()).name(), target);
+        return Stream.of(
+                change.name(), change.name().replace(ends, ""), change.name().replaceFirst("\\[.*", ""), target);
     }
 
     /** The step that has just these transitions comes before those that have more. A controller's reaction goes by its cause. */

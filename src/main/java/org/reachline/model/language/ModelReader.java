@@ -90,7 +90,9 @@ public final class ModelReader {
         List<Property> properties = List.of();
         if (query != null) {
             properties = List.of(new PropertyResolver(net.model())
-                    .query(new ExpandedText(List.of(), Map.of()).query(query), ClaimScope.WHOLE_GRAPH));
+                    .query(
+                            ExpandedText.queryAbout(net.model().configurations().getFirst(), query),
+                            ClaimScope.WHOLE_GRAPH));
         } else if (formulas != null) {
             SourceFile file = files.find(formulas)
                     .orElseThrow(() -> new ModelException(formulas, "the formula file is not among the model's files"));

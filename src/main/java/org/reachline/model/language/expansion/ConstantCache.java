@@ -1,11 +1,14 @@
 package org.reachline.model.language.expansion;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
@@ -58,19 +61,28 @@ final class ConstantCache {
     }
 
     /** Returns the definitions that are not the top level's: those that are set, and those whose indices or positions follow from them. */
-    List<Member.Assignment> ownDefinitions() {
+    List<Member> ownDefinitions() {
         if (assignments.isEmpty()) {
             return List.of();
         }
-        List<Member.Assignment> own = new ArrayList<>();
+        List<Member> own = new ArrayList<>();
         assignments.values().forEach(line -> own.add(writeOut(line)));
-        Iterables.addAll(
-                own,
-                Iterables.filter(
-                        model.constants.changedIn(this),
-                        line -> !assignments.containsKey(line.constant().text())));
-        own.addAll(model.types.positionsChangedIn(this));
+        for (Name name : Iterables.concat(model.constants.changedIn(this), model.types.positionsChangedIn(this))) {
+            if (!assignments.containsKey(name.text())) {
+                own.add(new Member.DerivedConstant(name, valueOrMistake(name)));
+            }
+        }
         return own;
+    }
+
+    private Supplier<Numeral> valueOrMistake(Name name) {
+        try {
+            return Suppliers.ofInstance(numeral(name));
+        } catch (ModelException mistake) {
+            return () -> {
+                throw mistake;
+            };
+        }
     }
 
     private Member.Assignment writeOut(Statement.Assignment line) {

@@ -3,6 +3,7 @@ package org.reachline.model.language.expansion;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Numeral;
@@ -61,14 +63,23 @@ final class ConstantTable {
                 .toList();
     }
 
-    /** Returns those that a configuration's constants write out in another way. */
-    List<Member.Assignment> changedIn(ConstantCache constants) {
-        return varying.get().stream()
-                .filter(array -> array.differsIn(constants))
-                .flatMap(array -> array.in(constants).written().values().stream()
-                        .filter(line -> !line.equals(
-                                array.atTopLevel().written().get(line.constant().text()))))
-                .toList();
+    /** Returns those that a configuration's constants write out in another way, or not at all. */
+    List<Name> changedIn(ConstantCache constants) {
+        List<Name> changed = new ArrayList<>();
+        for (Shaped<Map<String, Member.Assignment>> array : varying.get()) {
+            Map<String, Member.Assignment> usual = array.atTopLevel().written();
+            try {
+                if (array.differsIn(constants)) {
+                    array.in(constants).written().values().stream()
+                            .filter(line ->
+                                    !line.equals(usual.get(line.constant().text())))
+                            .forEach(line -> changed.add(line.constant()));
+                }
+            } catch (ModelException toldWhereItIsRead) {
+                usual.values().forEach(line -> changed.add(line.constant()));
+            }
+        }
+        return changed;
     }
 
     private Shaped<Map<String, Member.Assignment>> elements(String array) {

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;
+import org.reachline.model.Configuration;
 import org.reachline.model.Property;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
@@ -144,6 +145,14 @@ public final class ExpandedText {
         Limit.TEXT_BYTES.check(text.length(), Property.QUERY);
         return PropertyParser.query(new Name(Property.QUERY, Property.QUERY_LOCATION), text)
                 .in(top.scope());
+    }
+
+    /** Reads a query about a net, whose places have bare names. */
+    public static Declaration.Property queryAbout(Configuration net, String text) {
+        ExpandedText empty = new ExpandedText(List.of(), Map.of());
+        Declaration.Property query = empty.query(text);
+        net.places().forEach(place -> empty.top.rejectVariableNamed(place.name()));
+        return query;
     }
 
     /** A statement, with the values of the loops around it. */

@@ -21,10 +21,12 @@ final class InProgress {
             throw name.error(key + " is defined through itself");
         }
         depth += levels;
-        Limit.NESTING.check(depth, name.location());
-        T result = definition.get();
-        depth -= levels;
-        open.remove(key);
-        return result;
+        try {
+            Limit.NESTING.check(depth, name.location());
+            return definition.get();
+        } finally {
+            depth -= levels;
+            open.remove(key);
+        }
     }
 }

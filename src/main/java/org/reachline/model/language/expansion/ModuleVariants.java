@@ -138,7 +138,8 @@ final class ModuleVariants {
         members.addAll(module.members().in(site.scope()));
         site.checkConditions();
         rejectHiddenNames(module.conditions(), members);
-        rejectHiddenPlaces(site.variablesInFormulas, members);
+        Iterables.filter(members, Member.Place.class)
+                .forEach(place -> site.rejectVariableNamed(place.name().text()));
         site.sizes.forEach(sizes::putIfAbsent);
         return new Declaration.ModuleType(variant.name(), members);
     }
@@ -155,16 +156,6 @@ final class ModuleVariants {
                             || member instanceof Member.Invariant
                             || member instanceof Member.LocalProperty)) {
                 throw member.name().repeats(condition);
-            }
-        }
-    }
-
-    private static void rejectHiddenPlaces(Map<String, Name> variables, List<Member> members) {
-        for (Member.Place place : Iterables.filter(members, Member.Place.class)) {
-            Name variable = variables.get(place.name().text());
-            if (variable != null) {
-                throw variable.error("%s could be the loop's variable or the place at %s; rename the variable"
-                        .formatted(variable, place.name().location()));
             }
         }
     }

@@ -10,6 +10,7 @@ import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Index;
 import org.reachline.model.language.syntax.Numeral;
 import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.Reference;
 import org.reachline.model.language.syntax.Scope;
 import org.reachline.model.language.text.IdleLine;
 
@@ -22,20 +23,20 @@ record Ranges(IdleLines idleLines) {
         int first = end(from, scope);
         int last = end(to, scope);
         Limit.EXPANSION.check(last + 1L - first, dots);
-        if (!canBeEmptiedBySize(from, to)) {
-            if (first > last + 1L && isLiteral(to) && (isLiteral(from) || last <= 1)) {
-                throw new ModelException(
-                        dots, "a range cannot count down from %1$s to %2$s; write it rising".formatted(first, last));
-            }
-            String range = first + ".." + last;
-            idleLines.note(
-                    dots,
-                    first <= last,
-                    () -> new IdleLine(
-                            "range " + range,
-                            dots,
-                            "the range %s is empty, since no range counts down".formatted(range)));
+        boolean fallsFar = first > last + 1L;
+        boolean startsAtConstant = from.terms()
+                .anyMatch(term -> term instanceof Reference name
+                        && scope.variable(name.text()).isEmpty());
+        if (fallsFar && isLiteral(to) && (isLiteral(from) || (last <= 1 && (startsAtConstant || !adds(from))))) {
+            throw new ModelException(
+                    dots, "a range cannot count down from %1$s to %2$s; write it rising".formatted(first, last));
         }
+        String range = first + ".." + last;
+        idleLines.note(
+                dots,
+                first <= last || (canBeEmptiedBySize(from, to) && !(fallsFar && startsAtConstant)),
+                () -> new IdleLine(
+                        "range " + range, dots, "the range %s is empty, since no range counts down".formatted(range)));
         return last < first
                 ? List.of()
                 : Lists.transform(ContiguousSet.closed(first, last).asList(), Index::of);

@@ -63,6 +63,14 @@ final class Site {
         return values.isEmpty() ? Index.of(numberOf(name)) : values.getFirst().index();
     }
 
+    /** Throws if a formula has read a loop variable that has the name of this place. */
+    void rejectVariableNamed(String place) {
+        Name variable = variablesInFormulas.get(place);
+        if (variable != null) {
+            throw variable.error(variable + " could be the loop's variable or the place; rename the variable");
+        }
+    }
+
     boolean hasParameter(Name name) {
         return parameters.containsKey(name.text());
     }

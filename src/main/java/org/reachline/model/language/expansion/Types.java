@@ -23,7 +23,6 @@ import org.reachline.model.Location;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.DeclaredName;
 import org.reachline.model.language.syntax.Index;
-import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Numeral;
 import org.reachline.model.language.syntax.Statement;
@@ -190,22 +189,15 @@ final class Types {
         }
     }
 
-    /** Returns a definition for each value that stands for another number in a configuration than at the top level. */
-    List<Member.Assignment> positionsChangedIn(ConstantCache constants) {
-        Map<String, Member.Assignment> changed = new LinkedHashMap<>();
+    /** Returns the values that may stand for another number in a configuration than at the top level. */
+    Collection<Name> positionsChangedIn(ConstantCache constants) {
+        Map<String, Name> changed = new LinkedHashMap<>();
         for (Shaped<Map<String, Value>> type : Iterables.filter(varying.get(), one -> one.differsIn(constants))) {
-            for (Value value : type.in(constants).written().values()) {
-                Name name = value.name();
-                List<Value> usual = named(name, model.top.constants);
-                boolean isNumber = agree(named(name, constants)) || (!usual.isEmpty() && agree(usual));
-                if (isNumber && needsPosition(value.index(), name.location())) {
-                    changed.put(
-                            name.text(),
-                            new Member.Assignment(name, new Numeral(position(name, constants), name.location())));
-                }
-            }
+            type.in(constants).written().values().stream()
+                    .filter(value -> needsPosition(value.index(), value.name().location()))
+                    .forEach(value -> changed.put(value.name().text(), value.name()));
         }
-        return List.copyOf(changed.values());
+        return changed.values();
     }
 
     private List<Statement.Enumeration> enumerations() {

@@ -1,6 +1,7 @@
 package org.reachline.model.language.syntax;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.diagnostic.ModelException;
@@ -83,6 +84,13 @@ public sealed interface Member {
 
     /** Gives a constant a value. In a configuration it is a {@code set} line, its own or one that it inherits. */
     record Assignment(Name constant, Operand value) implements Member {}
+
+    /**
+     * A constant whose indices or position follow from what a configuration sets. Nobody has written this line.
+     *
+     * @param value throws the mistake if the constant has none there, which matters only if something reads it
+     */
+    record DerivedConstant(Name constant, Supplier<Numeral> value) implements Member {}
 
     /** Waives the warning {@code never_fires} for one of the module's transitions. */
     record MayNeverFire(Name transition) implements Member {}

@@ -48,6 +48,7 @@ public record Definitions(
         Constants constants = new Constants();
         Iterables.filter(declarations, Declaration.Constant.class).forEach(constants::declare);
         constants.resolve();
+        Constants ofModules = constants.forModules(Iterables.filter(declarations, Declaration.Configuration.class));
         ClockUnit modelUnit = Streams.stream(Iterables.filter(declarations, Declaration.Unit.class))
                 .map(Declaration.Unit::unit)
                 .findFirst()
@@ -66,12 +67,12 @@ public record Definitions(
                                 modelUnit,
                                 (renames, unit) -> new MemberText(
                                         members,
-                                        constants,
+                                        ofModules,
                                         renames.row(name.text()),
                                         paths.inModule(name.text(), renames),
                                         unit)));
             } else if (declaration instanceof Declaration.Configuration(Name name, Name base, List<Member> members)) {
-                Constants own = constants.in(members, budget);
+                Constants own = constants.in((Declaration.Configuration) declaration, budget);
                 inConfigurations.put(name.text(), own);
                 blocks.put(
                         new Title("configuration", name.text()),
@@ -89,7 +90,7 @@ public record Definitions(
                         List.of(),
                         renames -> outside(declarations, constants, inConfigurations, paths, renames, null),
                         renames -> outside(declarations, constants, inConfigurations, paths, renames, modelUnit)),
-                new ModuleDemands(Iterables.filter(declarations, Declaration.ModuleType.class), constants),
+                new ModuleDemands(Iterables.filter(declarations, Declaration.ModuleType.class), ofModules),
                 allowLines(declarations));
     }
 

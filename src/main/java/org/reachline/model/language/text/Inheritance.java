@@ -53,7 +53,7 @@ final class Inheritance {
             Declaration.Configuration configuration = declared.values().get(index);
             Name base = configuration.base();
             MemberBlock own = new MemberBlock(
-                    configuration.name(), configuration.members(), constants.in(configuration.members(), inherited));
+                    configuration.name(), configuration.members(), constants.in(configuration, inherited));
             MemberBlock block = base == null ? withoutBase(own) : extend(resolved.get(base), own, inherited);
             check.accept(block);
             resolved.declare(block.name, block);

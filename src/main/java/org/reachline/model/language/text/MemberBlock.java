@@ -57,7 +57,7 @@ final class MemberBlock {
                 case Member.LocalProperty property -> properties.declare(property.name(), property);
                 case Member.LocalFairness(Declaration.Fairness line) -> fairness.add(line);
                 case Member.MayNeverFire(Name transition) -> mayNeverFire.add(transition);
-                case Member.Assignment _ -> {} // The constants have it.
+                case Member.Assignment _, Member.DerivedConstant _ -> {} // The constants have it.
                 case Member.PropertyRemoval(Name property) -> removedProperties.declare(property, property);
                 case Member.Removal removal -> removals.declare(removal.instance(), removal);
                 case Member.InvariantRemoval(Name invariant) -> removedInvariants.declare(invariant, invariant);

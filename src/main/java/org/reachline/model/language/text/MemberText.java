@@ -94,6 +94,10 @@ final class MemberText {
             case Member.PropertyRemoval(Name property) -> Map.entry("remove property " + property.text(), "");
             case Member.Assignment(Name constant, Operand value) ->
                 Map.entry("set " + constant.text(), " = " + quantity(value));
+            case Member.DerivedConstant(Name constant, var value) ->
+                Map.entry(
+                        "constant " + constant.text(),
+                        constants.hasValue(constant) ? " = " + quantity(value.get()) : " without a value");
             case Member.MayNeverFire(Name transition) -> Map.entry("allow never_fires for " + local(transition), "");
             case Member.Connection connection -> Map.entry("connect " + connection.text(), "");
             case Member.Disconnection(Member.Connection connection) -> Map.entry("disconnect " + connection.text(), "");

@@ -39,6 +39,7 @@ import org.reachline.model.language.syntax.Reference;
 /** Gathers the declarations of all files, then checks and flattens them. Use once. */
 public final class ModelBuilder {
     private final Namespace<MemberBlock> modules = new Namespace<>("module");
+    private final List<Declaration.ModuleType> declaredModules = new ArrayList<>();
     private final Namespace<Declaration.Configuration> configurations = new Namespace<>("configuration");
     private final Namespace<Declaration.Switch> switches = new Namespace<>("switch");
     private final Namespace<Declaration.Property> properties = new Namespace<>("property");
@@ -64,8 +65,7 @@ public final class ModelBuilder {
 
     public void add(Declaration declaration) {
         switch (declaration) {
-            case Declaration.ModuleType module ->
-                modules.declare(module.name(), new MemberBlock(module.name(), module.members(), constants));
+            case Declaration.ModuleType module -> declaredModules.add(module);
             case Declaration.Configuration configuration -> configurations.declare(configuration.name(), configuration);
             case Declaration.Switch change -> switches.declare(change.name(), change);
             case Declaration.Setting setting -> settings.declare(setting);
@@ -81,6 +81,9 @@ public final class ModelBuilder {
     /** Returns the model. What else its text shows can be asked afterwards. */
     public Model build(String mainFile) {
         constants.resolve();
+        Constants ofModules = constants.forModules(configurations.values());
+        declaredModules.forEach(
+                module -> modules.declare(module.name(), new MemberBlock(module.name(), module.members(), ofModules)));
         Rules rules = settings.rules();
         Namespace<MemberBlock> blocks = checkedConfigurations();
         resolvedConfigurations = blocks;

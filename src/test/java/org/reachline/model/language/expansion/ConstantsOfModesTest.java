@@ -2,12 +2,15 @@ package org.reachline.model.language.expansion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableTable;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.Instance;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.text.Definitions;
 import org.reachline.testing.Models;
 
 /** Every index, range and position is worked out with the constants of the configuration that uses it. */
@@ -47,6 +50,39 @@ final class ConstantsOfModesTest {
         assertThat(delays(constants + " configuration L { instance o : Oven(B) } initial L"
                         + " configuration K extends L { set " + assignments + " }"))
                 .containsExactly("[10]", expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"T[N]", "T[N - 1]"})
+    void aDefinitionWithoutAValueInAModeIsAMistakeOnlyIfThatReadsIt(String element) {
+        String text = "constant LAST = %s  constant B = LAST + 0  mode M = Usual, Bare(N = 0)\n".formatted(element);
+        assertThat(delays(text + "configuration L[M] { if N > 0 { instance o : Oven(B) } }"))
+                .endsWith("[]");
+        Texts.assertRefused(HEAD + text + "configuration L[M] { instance o : Oven(B) }", "(for LAST in L[Bare])");
+    }
+
+    @Test
+    void aModuleReadsAnElementThatOnlyItsModeHas() {
+        String text = """
+                constant U[k in 1..N] = 5 * k  mode M = Usual, Wide(N = 3)
+                module Bake(k) { place p = 1  transition t : p[U[k], inf] -> p }
+                """;
+        assertThat(delays(text + "configuration L[M] { instance o[k in 1..N] : Bake(k) }"))
+                .containsExactly("[5, 10]", "[5, 10, 15]");
+        Texts.assertRefused(HEAD + text + "configuration L[M] { instance o : Bake(3) }", "unknown constant 'U[3]'");
+    }
+
+    @Test
+    void whatFollowsFromAModeIsNotListedAsALineOfItsText() {
+        String text = HEAD + "constant B = T[R]  mode M = Usual, Other(R = 2)  configuration L[M] { }";
+        Definitions.Title other = new Definitions.Title("configuration", "L[Other]");
+
+        assertThat(ModelReader.definitions(Models.sources(text))
+                        .blocks()
+                        .get(other)
+                        .statements()
+                        .apply(ImmutableTable.of()))
+                .containsOnlyKeys("set R", "constant B");
     }
 
     @Test
@@ -104,7 +140,7 @@ final class ConstantsOfModesTest {
             mode M = A, B(R = 2)  configuration K[1..2] { }  configuration L[M] extends K[R] { } | could be the top level's 1 or the 2
             constant V[1..2] = 1  configuration L { set V[V[1]] = 2 }                       | decides which constant is set
             constant B = T[R]  configuration L { set R = B }                                | is defined through itself
-            constant B = T[R]  configuration L { set R = 3 }                                | unknown constant 'T[3]'
+            constant B = T[R]  configuration L { set R = 3  instance o : Oven(B) } | (for B in L)
             configuration L { set T[3] = 1 }                                                | unknown constant 'T[3]'
             """)
     void textWithTwoReadingsOrNoneIsRefused(String text, String message) {

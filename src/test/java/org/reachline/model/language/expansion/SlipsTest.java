@@ -1,11 +1,15 @@
 package org.reachline.model.language.expansion;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
 import org.reachline.model.language.text.IdleLine;
 
 /** Text that would be written out to less than its author meant is refused, or gets the warning {@code no_effect}. */
@@ -33,6 +37,7 @@ final class SlipsTest {
     @CsvSource(delimiter = '|', textBlock = """
             for k in 3..1 { invariant i[k] : c[k].idle }           | cannot count down from 3 to 1
             invariant i[k in N..1] : c[k].idle                     | cannot count down from 3 to 1
+            invariant i[k in N + 1..1] : c[1].idle                 | cannot count down from 4 to 1
             invariant i : all k in N - 1..0 : c[k + 1].idle        | cannot count down from 2 to 0
             invariant i[k in 1..N, j in k..1] : c[j].idle          | cannot count down from 3 to 1
             } configuration K extends L { remove c[3..1]           | cannot count down
@@ -60,10 +65,27 @@ final class SlipsTest {
             } module M { place p  place q[p in 1..2] = p           |
             invariant i[k in 2..1] : c[k].idle                     | range 2..1
             invariant i[k in TWO..1] : c[k].idle                   | range 2..1
+            invariant i[k in N + 1..N] : c[k].idle                 |
+            invariant i[k in N..N - 2] : c[k].idle                 | range 3..1
+            invariant i[k in N + 1..ONE + 1] : c[k].idle           | range 4..2
             invariant i[k in N..ONE] : c[k].idle                   | range 3..1
             """)
     void aRangeThatASizeEmptiesIsValidAndOneThatMayCountDownIsNoted(String members, String expected) {
         assertThat(idle(line(members))).isEqualTo(expected == null ? List.of() : List.of(expected));
+    }
+
+    @Test
+    void aQueryAboutANetCannotHideAPlaceEither() {
+        Sources net = Sources.collect(Path.of("examples/mutex.pnml"));
+        String place = ModelReader.read(net)
+                .configurations()
+                .getFirst()
+                .places()
+                .getFirst()
+                .name();
+
+        assertThatThrownBy(() -> ModelReader.parse(net.withQuery("all %1$s in 5..6 : %1$s >= 5".formatted(place))))
+                .hasMessageContaining("could be the loop's variable or the place");
     }
 
     @Test

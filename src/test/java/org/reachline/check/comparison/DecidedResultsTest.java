@@ -66,8 +66,6 @@ final class DecidedResultsTest extends WithGate {
                 .containsExactly("it is undecided whether anything is checked in B");
     }
 
-    /** The revision's result and those of all further checks are decided ones. */
-
     /** A count that meets its time limit while it judges is complete, with the verdicts of proofs. */
     @Test
     void aProofInACompleteResultHasMeasuredNothing() {
@@ -132,6 +130,7 @@ final class DecidedResultsTest extends WithGate {
                 null);
     }
 
+    /** The revision's result and those of all further checks are decided ones. */
     private RevisionComparison compare(String revised, @Nullable Boolean entersB, List<String> unjudged) {
         return RevisionComparer.add(
                         decided(gate.check(revised), entersB, unjudged),

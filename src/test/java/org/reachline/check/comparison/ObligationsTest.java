@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.RevisionComparison.Growth;
 import org.reachline.check.RevisionComparison.Verdict;
+import org.reachline.testing.KnownIssue;
 
 /** A revision passes if each of the old model's claims is still checked in its context, and only then. */
 final class ObligationsTest extends WithGate {
@@ -137,6 +138,22 @@ final class ObligationsTest extends WithGate {
                 text.formatted("", ""),
                 text.formatted(retry, added + " connect press.miss -> " + alarm + ".cause"),
                 "property ends newly needs 'fair' or 'rare' in A");
+    }
+
+    @Test
+    @KnownIssue(
+            because = "loops are written out before the models are compared",
+            failsWith = "unconnected_input is now allowed")
+    void anOldAllowInALoopMayComeWithANewConfiguration() {
+        String old = """
+                constant N = 2
+                module Lamp { input condition dark  place lit = 1  transition blink : lit[1, 1] -> lit }
+                configuration Hall[1..N] { instance lamp : Lamp }
+                for k in 1..N { allow unconnected_input in Hall[k]  switch next[k] : Hall[k] -> Hall[k mod N + 1] }
+                """;
+
+        assertThat(gate.compare(old, old.replace("N = 2", "N = 3")).against().weakened())
+                .isEmpty();
     }
 
     @Test

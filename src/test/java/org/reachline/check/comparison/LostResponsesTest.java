@@ -26,7 +26,7 @@ final class LostResponsesTest extends WithGate {
             module Press { place idle = 1, loading, pressing, tripped
               transition start : idle[1, 1] -> loading  transition loaded : loading[3, 3] -> pressing
               transition finish : pressing[3, 3] -> idle  anytime transition overload : pressing -> tripped
-              property cycle : %s }
+              property cycle : WAIT }
             configuration Loading { instance press : Press }
             configuration Pressing { instance press : Press }
             urgent switch close : Loading -> Pressing when press.pressing keep press
@@ -81,7 +81,7 @@ final class LostResponsesTest extends WithGate {
                 "loading leads to idle unless tripped or idle"
             })
     void aResponseInAnotherModeCounts(String wait) {
-        String old = MODES.formatted(wait) + "allow vacuous_property";
+        String old = MODES.replace("WAIT", wait) + "allow vacuous_property";
 
         gate.assertChecksLess(old, old.replace("pressing[3, 3]", "pressing[2, 2]"));
         String tripping = old.replace("anytime transition overload", "transition overload");

@@ -1,25 +1,28 @@
 package org.reachline.proof;
 
-import java.io.ByteArrayOutputStream;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.proof.cover.CoverNet;
 import org.reachline.proof.cover.CoverQuery;
 
 /**
- * Writes the store's key for the answer to a query on a cover. It has every component of every record in them, so a new component cannot be
+ * Writes the key for the answer to a query on a cover. It has every component of every record in them, so a new component cannot be
  * forgotten. Different searches have different keys. Use once.
  */
 final class CoverKeys {
     /** Raise the version when a search may give another answer for the same cover and query. */
     private static final String KIND = "cover 3\n";
+
+    private static final int RECORDS_PER_POLL = 1 << 12;
 
     private static final ClassValue<List<Method>> ACCESSORS = new ClassValue<>() {
         @Override
@@ -30,9 +33,17 @@ final class CoverKeys {
         }
     };
 
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    /** Each byte of a key stands for about one object, or one element of a list. */
+    private static final int HEAP_BYTES_PER_BYTE = 24;
+
+    /** The streams of the library would take a lock for each byte. */
+    private byte[] bytes = new byte[256];
+
+    private int length;
     /** A record's type is written by its name at first, and then by its number. */
     private final Map<Class<?>, Integer> types = new HashMap<>();
+
+    private int records;
 
     private CoverKeys() {}
 
@@ -41,16 +52,29 @@ final class CoverKeys {
         key.writeText(KIND);
         key.write(query);
         key.write(net);
-        return key.bytes.toByteArray();
+        return Arrays.copyOf(key.bytes, key.length);
+    }
+
+    /** Returns about what some data takes on the heap. It is made of what covers are made of, and of texts. */
+    static long heapBytesOf(Object data) {
+        CoverKeys key = new CoverKeys();
+        key.write(data);
+        return (long) HEAP_BYTES_PER_BYTE * key.length;
     }
 
     private void write(@Nullable Object value) {
         switch (value) {
             case null -> writeNumber(0);
-            case Boolean flag -> writeNumber(flag ? 1 : 0);
             case Number number -> writeNumber(number.longValue());
+            case Record record -> writeRecord(record);
+            case Boolean flag -> writeNumber(flag ? 1 : 0);
             case Enum<?> constant -> writeText(constant.name() + ' ');
-            case BitSet set -> write(set.stream().boxed().toList());
+            case BitSet set -> {
+                writeNumber(set.cardinality());
+                for (int bit = set.nextSetBit(0); bit >= 0; bit = set.nextSetBit(bit + 1)) {
+                    writeNumber(bit);
+                }
+            }
             case Map<?, ?> sorted -> {
                 write(List.copyOf(sorted.keySet()));
                 write(List.copyOf(sorted.values()));
@@ -59,11 +83,14 @@ final class CoverKeys {
                 writeNumber(list.size());
                 list.forEach(this::write);
             }
-            default -> writeRecord((Record) value);
+            default -> writeText((String) value);
         }
     }
 
     private void writeRecord(Record value) {
+        if (++records % RECORDS_PER_POLL == 0) {
+            Interruption.poll();
+        }
         int known = types.size();
         writeNumber(types.computeIfAbsent(value.getClass(), _ -> known + 1));
         if (types.size() > known) {
@@ -79,15 +106,24 @@ final class CoverKeys {
     }
 
     private void writeText(String text) {
-        bytes.writeBytes(text.getBytes(StandardCharsets.UTF_8));
+        for (byte next : text.getBytes(StandardCharsets.UTF_8)) {
+            writeByte(next);
+        }
+    }
+
+    private void writeByte(long value) {
+        if (length == bytes.length) {
+            bytes = Arrays.copyOf(bytes, 2 * length);
+        }
+        bytes[length++] = (byte) value;
     }
 
     /** Seven bits a byte. The largest long, which stands for infinity, wraps round to a short one. */
     private void writeNumber(long number) {
         long rest = Long.rotateLeft(number + 1, 1);
         for (; (rest & ~0x7F) != 0; rest >>>= 7) {
-            bytes.write((int) (rest | 0x80));
+            writeByte(rest | 0x80);
         }
-        bytes.write((int) rest);
+        writeByte(rest);
     }
 }

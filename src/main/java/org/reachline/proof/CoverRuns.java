@@ -1,8 +1,9 @@
 package org.reachline.proof;
 
-import java.util.Map;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers queries on covers, each once for a model, and from the store if an earlier check has. A search that meets its budget leaves
+ * Answers queries on covers, each once for a model while its answer is {@link KeptWork kept}, and from the store if an earlier check has. A search that meets its budget leaves
  * no answer in the store. Thread-safe.
  */
 final class CoverRuns {
@@ -29,17 +30,17 @@ final class CoverRuns {
     /** A search that ends within this much work is quicker than a look into the store. */
     static final long TRIFLING_WORK = 30_000;
 
+    /** It has each run by the digest of its key, since the covers would fill the memory. */
+    final KeptWork kept;
+
     private final Resources resources;
     private final long triflingWork;
-    private final Map<Job, Run> runs = new ConcurrentHashMap<>();
 
     private final LargeShapes largeShapes;
     private volatile boolean guessesSizes = true;
 
     /** @param fromStore whether an earlier check has found it */
     record Solved<A>(A answer, boolean fromStore) {}
-
-    private record Job(CoverNet net, CoverQuery<?> query) {}
 
     private static final class Run {
         final ReentrantLock lock = new ReentrantLock();
@@ -53,6 +54,7 @@ final class CoverRuns {
     /** @param triflingWork the budget of a first try, which looks for no swaps. With none, small covers are sorted as large ones are. */
     CoverRuns(Resources resources, long triflingWork) {
         this.resources = resources;
+        kept = new KeptWork(resources.memory());
         this.triflingWork = triflingWork;
         largeShapes = new LargeShapes(resources.store());
     }
@@ -64,11 +66,16 @@ final class CoverRuns {
 
     /** Returns nothing if the budget or the memory is too small. */
     <A> Optional<Solved<A>> solve(CoverNet net, CoverQuery<A> query, long mostWork) {
-        Run run = runs.computeIfAbsent(new Job(net, query), _ -> new Run());
+        byte[] key = CoverKeys.of(net, query);
+        HashCode digest = Hashing.sha256().hashBytes(key);
+        Run run = kept.get(digest, Run::new, _ -> List.of());
         run.lock.lock();
         try {
             if (run.solved == null && mostWork > run.spentInVain) {
-                solveAnew(net, query, mostWork, run);
+                solveAnew(key, net, query, mostWork, run);
+                if (run.solved != null) {
+                    kept.put(digest, run, run.solved.answer());
+                }
             }
             return Optional.ofNullable(run.solved)
                     .map(known -> new Solved<>(query.answerType().cast(known.answer()), known.fromStore()));
@@ -78,7 +85,7 @@ final class CoverRuns {
     }
 
     /** An interface is always stored, so that a result can tell which stations are unchanged. */
-    private <A> void solveAnew(CoverNet net, CoverQuery<A> query, long mostWork, Run run) {
+    private <A> void solveAnew(byte[] key, CoverNet net, CoverQuery<A> query, long mostWork, Run run) {
         boolean isInterface = query instanceof InterfaceQuery;
         if (!isInterface
                 && run.spentInVain < triflingWork
@@ -86,7 +93,7 @@ final class CoverRuns {
             return;
         }
         Store store = resources.store();
-        byte[] key = store.equals(Store.NONE) ? new byte[0] : CoverKeys.of(net, query);
+
         Optional<A> stored = OptionalWork.attempt(
                 "a stored proof", () -> store.get(key).map(bytes -> Cbor.read(bytes, query.answerType())));
         if (stored.isPresent()) {

@@ -1,17 +1,20 @@
 package org.reachline.proof;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.decide.Board;
 import org.reachline.model.ClaimScope;
@@ -58,8 +61,7 @@ final class ModeCluster {
     volatile Lemmas lemmas = Lemmas.NONE;
 
     private final Board board;
-    private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
-    private final Map<List<BitSet>, List<Boundary>> narrowBoundaries = new ConcurrentHashMap<>();
+
     private final Reads faults;
     private final Map<Optional<ProgressProofs.AllPaths>, ProgressProofs> progressProofs = new ConcurrentHashMap<>();
     private final Map<Effort, Supplier<RunOutProofs>> runOutProofs = new ConcurrentHashMap<>();
@@ -73,7 +75,10 @@ final class ModeCluster {
     private final Supplier<Set<LineSwitch>> loopingSwitches = Suppliers.memoize(this::findLoopingSwitches);
 
     /** All that an interface rests on. */
-    private record Source(Boundary boundary, Lemmas lemmas) {}
+    private record Source(StationLine line, List<Integer> modes, Boundary boundary, Lemmas lemmas) {}
+
+    /** All that the boundaries within a slice rest on. */
+    private record Slice(StationLine line, BitSet stations, BitSet watched) {}
 
     /** A kind of query whose search has passed its budget on a rung. */
     private record Excess(Class<?> kind, Rung rung) {}
@@ -114,11 +119,13 @@ final class ModeCluster {
     }
 
     private Set<LineSwitch> findLoopingSwitches() {
-        ZenoProof proof = new ZenoProof(line, List.of());
-        return modes.stream()
+        List<LineSwitch> urgent = modes.stream()
                 .flatMap(mode -> line.switchesFrom(mode).stream())
-                .filter(change -> change.declared().urgent() && proof.mayRecur(change, line.switches()))
-                .collect(Collectors.toSet());
+                .filter(change -> change.declared().urgent())
+                .toList();
+        return urgent.isEmpty()
+                ? Set.of()
+                : new HashSet<>(new ZenoProof(line, List.of()).recurring(urgent, line.switches()));
     }
 
     /** Returns the effort to spend on slices. The largest cost more than a line that fits, and show less. */
@@ -247,10 +254,10 @@ final class ModeCluster {
     CoverBuilder newCover(Rung rung, Reads reads, Lemmas granted) {
         BitSet exact = (BitSet) rung.stations().clone();
         Map<Integer, StationInterface> faces = new HashMap<>();
-        Supplier<List<Boundary>> seen = Suppliers.memoize(() -> boundariesOn(rung, reads));
+        Supplier<IntFunction<Boundary>> seen = Suppliers.memoize(() -> boundariesOn(rung, reads));
         rung.stations().stream()
                 .filter(station -> !rung.exact().get(station))
-                .forEach(station -> interfaceOf(seen.get().get(station).showing(reads, line), granted)
+                .forEach(station -> interfaceOf(seen.get().apply(station).showing(reads, line), granted)
                         .ifPresent(face -> faces.put(station, rung.isTimeless() ? face.withoutTimes() : face)));
         faces.keySet().forEach(exact::clear);
         if (faces.values().stream().anyMatch(StationInterface::relaysEvents)
@@ -270,23 +277,25 @@ final class ModeCluster {
         return builder;
     }
 
-    private List<Boundary> boundariesOn(Rung rung, Reads reads) {
+    private IntFunction<Boundary> boundariesOn(Rung rung, Reads reads) {
         if (isWholeLine(rung)) {
-            return boundaries;
+            return boundaries::get;
         }
         BitSet watched = new Reads(List.of(), reads.steps()).stations(line, modes);
-        return narrowBoundaries.computeIfAbsent(
-                List.of(rung.stations(), watched), _ -> Boundaries.among(line, rung.stations(), watched));
+        Map<Integer, Boundary> narrow = runs.kept.get(
+                new Slice(line, rung.stations(), watched),
+                () -> Boundaries.among(line, rung.stations(), watched),
+                own -> own);
+        return station -> requireNonNull(narrow.get(station));
     }
 
     private Optional<StationInterface> interfaceOf(Boundary boundary, Lemmas granted) {
-        Source source = new Source(boundary, granted.about(boundary.station().index()));
-        Optional<StationInterface> known = interfaces.get(source);
-        if (known == null) {
-            known = infer(source);
-            interfaces.put(source, known);
-        }
-        return known;
+        Source source = new Source(
+                line, modes, boundary, granted.about(boundary.station().index()));
+        return runs.kept.get(
+                source,
+                () -> infer(source),
+                face -> List.of(boundary, source.lemmas, face.stream().toList()));
     }
 
     private Optional<StationInterface> infer(Source source) {

@@ -110,7 +110,9 @@ final class Refuter {
         builder.allowLargeCounters();
         Function<Cover, BreakableQuery> query = poser.apply(builder);
         RunSearch.Guide guide = new RunSearch.Guide(
-                sights.stream().map(sight -> builder.fact(sight, false)).toList(), endsAtLastSight);
+                sights.size(),
+                (position, mode) -> builder.surely(sights.get(position).apply(cluster.modes.get(mode))),
+                endsAtLastSight);
         Cover whole = builder.build();
         return explore(cluster, whole, search -> RunSearch.breaking(search, query.apply(whole), guide))
                 .flatMap(run -> locked(() -> entries.get()

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.reachline.decide.Board;
@@ -12,6 +13,7 @@ import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Configuration;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
@@ -24,7 +26,9 @@ final class TimeProofs {
     private final Board board;
     private final StationLine line;
     private final Map<Integer, Boolean> lockFree = new ConcurrentHashMap<>();
-    private final Map<List<?>, Optional<Fires>> suspects = new ConcurrentHashMap<>();
+
+    /** @param followed the positions of some switches among all that leave the modes */
+    private record Paths(StationLine line, List<Integer> modes, BitSet followed, List<Fires> rare) {}
 
     TimeProofs(Board board, StationLine line) {
         this.board = board;
@@ -33,9 +37,10 @@ final class TimeProofs {
 
     /** Posts the modes without a time lock, and those without a cycle in no time. */
     void prove(ModeCluster cluster) {
-        boolean noLoops = structureRulesOutInstantLoops(cluster.modes, _ -> true);
+        boolean noLoops = structureRulesOutInstantLoops(cluster, cluster.modes, _ -> true);
         for (int mode : cluster.modes) {
-            if (noLoops || !hasTimers(mode) || structureRulesOutInstantLoops(List.of(mode), _ -> false)) {
+            Interruption.poll();
+            if (noLoops || !hasTimers(mode) || structureRulesOutInstantLoops(cluster, List.of(mode), _ -> false)) {
                 lockFree.put(mode, true);
                 board.pass(new Question.NoZeroTimeCycle(mode), new Ruling.Passed(BY_STRUCTURE));
             }
@@ -60,33 +65,38 @@ final class TimeProofs {
      */
     boolean rulesOutInstantLoops(
             ModeCluster cluster, List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
-        return suspects(modes, followed, rare)
+        return suspects(cluster, modes, followed, rare)
                 .filter(suspects -> new Reads(List.of(), List.of(suspects))
                         .stations(line, modes).stream()
                                 .allMatch(station -> InstantLoopSearch.rulesOut(cluster, station, suspects, followed)))
                 .isPresent();
     }
 
-    private boolean structureRulesOutInstantLoops(List<Integer> modes, Predicate<LineSwitch> followed) {
-        return suspects(modes, followed, List.of()).filter(Fires::isEmpty).isPresent();
+    private boolean structureRulesOutInstantLoops(
+            ModeCluster cluster, List<Integer> modes, Predicate<LineSwitch> followed) {
+        return suspects(cluster, modes, followed, List.of())
+                .filter(Fires::isEmpty)
+                .isPresent();
     }
 
-    private Optional<Fires> suspects(List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
+    private Optional<Fires> suspects(
+            ModeCluster cluster, List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
         if (!modes.stream().allMatch(this::isBounded)) {
             return Optional.empty();
         }
+        Set<Integer> among = Set.copyOf(modes);
+        List<LineSwitch> leaving =
+                modes.stream().flatMap(mode -> line.switchesFrom(mode).stream()).toList();
         BitSet switches = new BitSet();
-        for (int index = 0; index < line.switches().size(); index++) {
-            LineSwitch change = line.switches().get(index);
-            switches.set(
-                    index, modes.contains(change.source()) && modes.contains(change.target()) && followed.test(change));
+        for (int index = 0; index < leaving.size(); index++) {
+            switches.set(index, among.contains(leaving.get(index).target()) && followed.test(leaving.get(index)));
         }
-        return suspects.computeIfAbsent(
-                List.of(modes, switches, rare),
-                _ -> new ZenoProof(line, rare)
+        return cluster.runs.kept.get(
+                new Paths(line, modes, switches, rare),
+                () -> new ZenoProof(line, rare)
                         .suspects(
-                                modes,
-                                switches.stream().mapToObj(line.switches()::get).toList()));
+                                modes, switches.stream().mapToObj(leaving::get).toList()),
+                found -> List.of(rare, found.stream().toList()));
     }
 
     private boolean hasTimers(int mode) {

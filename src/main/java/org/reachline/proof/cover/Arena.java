@@ -14,8 +14,12 @@ import java.util.function.Supplier;
  * Each real move is one of its <i>taken</i> edges or an exit, or changes nothing that the cover has. One thread uses it at a time.
  */
 final class Arena {
+    /** For a member of an orbit and a marking, in a list that grows. */
+    static final int BYTES_PER_PAIR = 12;
+
     final CoverGraph graph;
     final CoverSearch search;
+    final SearchMeter meter;
     final BitSet reached = new BitSet();
     final int reachedCount;
     final Supplier<MarkingParts> parts = Suppliers.memoize(() -> new MarkingParts(this));
@@ -47,17 +51,19 @@ final class Arena {
     Arena(CoverGraph graph, CoverSearch search) {
         this.graph = graph;
         this.search = search;
+        meter = search.meter;
         ZoneLists zones = search.zonesOf(0);
         for (int marking = 0; marking < graph.size(); marking++) {
+            meter.tick(1);
             if (zones.count(marking) > 0) {
                 reached.set(marking);
                 noteBounds(marking, zones);
             }
         }
         reachedCount = reached.cardinality();
-        firstSource = search.memory().newInts(graph.size() + 2L);
-        sources = search.memory().newInts(graph.firstEdge(graph.size()));
-        renamings = search.memory().newInts(graph.symmetry.isTrivial() ? 0 : sources.length);
+        firstSource = meter.memory.newInts(graph.size() + 2L);
+        sources = meter.memory.newInts(graph.firstEdge(graph.size()));
+        renamings = meter.memory.newInts(graph.symmetry.isTrivial() ? 0 : sources.length);
         for (int edge = 0; edge < sources.length; edge++) {
             if (isTaken(edge)) {
                 firstSource[graph.knownTarget(edge) + 2]++;
@@ -67,6 +73,7 @@ final class Arena {
             firstSource[index] += firstSource[index - 1];
         }
         for (int marking = 0; marking < graph.size(); marking++) {
+            meter.tick(1);
             for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
                 if (graph.isLate(edge) && reached.get(marking)) {
                     add(waitingOn, graph.move(edge).waitsOn(), marking);
@@ -106,8 +113,17 @@ final class Arena {
         });
     }
 
-    private static void add(Map<Integer, BitSet> byPlace, int place, int marking) {
-        byPlace.computeIfAbsent(place, _ -> new BitSet()).set(marking);
+    private void add(Map<Integer, BitSet> byPlace, int place, int marking) {
+        BitSet own = byPlace.computeIfAbsent(place, _ -> new BitSet());
+        int before = own.size();
+        own.set(marking);
+        meter.charge((own.size() - before) / Byte.SIZE);
+    }
+
+    /** Charges the search for a set that it keeps, and returns that. */
+    BitSet kept(BitSet markings) {
+        meter.charge(SearchMeter.bytesOf(markings));
+        return markings;
     }
 
     boolean isTaken(int edge) {
@@ -117,12 +133,14 @@ final class Arena {
 
     /** Gives each source with what a member of an orbit is there. */
     void forEachSource(Orbit<?> orbit, int member, int marking, MemberAction action) {
+        meter.tick(1 + firstSource[marking + 1] - firstSource[marking]);
         for (int index = firstSource[marking]; index < firstSource[marking + 1]; index++) {
             action.accept(renamings.length == 0 ? member : orbit.before(renamings[index], member), sources[index]);
         }
     }
 
     boolean anyEdge(int marking, IntPredicate test) {
+        meter.tick(1);
         for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
             if (test.test(edge)) {
                 return true;
@@ -145,6 +163,7 @@ final class Arena {
         search.spend(graph.size() / 8);
         BitSet some = new BitSet();
         for (int marking = reached.nextSetBit(0); marking >= 0; marking = reached.nextSetBit(marking + 1)) {
+            meter.tick(1);
             if (test.test(marking)) {
                 some.set(marking);
             }
@@ -166,6 +185,11 @@ final class Arena {
 
     /** Does the same with one set of each kind for each member of an orbit. */
     List<BitSet> reaching(Orbit<?> orbit, List<BitSet> goals, List<BitSet> through, IntPredicate edges) {
+        return meter.briefly(() -> findReaching(orbit, goals, through, edges));
+    }
+
+    private List<BitSet> findReaching(Orbit<?> orbit, List<BitSet> goals, List<BitSet> through, IntPredicate edges) {
+        meter.charge(3 * goals.size() * SearchMeter.bytesOf(reached));
         List<BitSet> found = goals.stream().map(some -> (BitSet) some.clone()).toList();
         IntArrayList pending = new IntArrayList();
         MemberAction tryToJoin = (member, source) -> {
@@ -180,6 +204,7 @@ final class Arena {
                 found.get(member).set(source);
                 pending.push(source);
                 pending.push(member);
+                meter.charge(BYTES_PER_PAIR);
             }
         };
         long visits = 0;
@@ -188,6 +213,7 @@ final class Arena {
             for (int marking = own.nextSetBit(0); marking >= 0; marking = own.nextSetBit(marking + 1)) {
                 forEachSource(orbit, member, marking, tryToJoin);
                 for (visits++; !pending.isEmpty(); visits++) {
+                    meter.refund(BYTES_PER_PAIR);
                     forEachSource(orbit, pending.popInt(), pending.popInt(), tryToJoin);
                 }
             }

@@ -21,6 +21,7 @@ final class CoverGraph {
     static final int UNKNOWN = -1;
 
     private static final int FIRST_CAPACITY = 64;
+    private static final int LOOKS_PER_TICK = 16;
     private static final int SURE = 1;
     private static final int BREACH = 2;
     private static final int LATE = 4;
@@ -28,6 +29,7 @@ final class CoverGraph {
 
     final CoverNet net;
     final Symmetry symmetry;
+    final SearchMeter meter;
 
     private final MemoryAccount memory;
     private final MarkingFields fields;
@@ -58,11 +60,12 @@ final class CoverGraph {
     /** By edge, the renaming that has sorted its target. It is empty without swaps. */
     private int[] renamings;
 
-    CoverGraph(CoverNet net, ClockPlaces clocks, Symmetry symmetry, MemoryAccount memory) {
+    CoverGraph(CoverNet net, ClockPlaces clocks, Symmetry symmetry, SearchMeter meter) {
         this.net = net;
         this.symmetry = symmetry;
         this.clocks = clocks;
-        this.memory = memory;
+        this.meter = meter;
+        memory = meter.memory;
         fields = new MarkingFields(net);
         steppers = new ModeStepper[net.modes().size()];
         factCount = net.modes().getFirst().facts().size();
@@ -106,6 +109,13 @@ final class CoverGraph {
     boolean holds(int fact, int marking) {
         long bit = (long) marking * factCount + fact;
         return (facts[(int) (bit >>> 6)] >>> bit & 1) != 0;
+    }
+
+    /** Works out a formula that is none of the net's facts. */
+    boolean holds(Formula formula, int marking) {
+        int[] tokens = stepperOf(mode(marking)).marking;
+        fields.unpack(packed, marking * fields.words, tokens);
+        return formula.holds(tokens);
     }
 
     BitSet factsOf(int marking) {
@@ -232,6 +242,7 @@ final class CoverGraph {
         memory.free(slots);
         slots = memory.newInts(2L * capacity);
         for (int marking = 0; marking < size; marking++) {
+            meter.tick(1);
             slots[slotOf(packed, marking * fields.words)] = marking + 1;
         }
     }
@@ -241,6 +252,7 @@ final class CoverGraph {
         CoverMode mode = stepper.moves.mode;
         int[] tokens = stepper.marking;
         fields.unpack(packed, marking * fields.words, tokens);
+        meter.tick(1 + (tokens.length + factCount) / LOOKS_PER_TICK);
         firstEdges[marking + 1] = firstEdges[marking];
         if (mode.impossible().holds(tokens)) {
             return;
@@ -281,7 +293,7 @@ final class CoverGraph {
     private ModeStepper stepperOf(int mode) {
         ModeStepper stepper = steppers[mode];
         if (stepper == null) {
-            stepper = new ModeStepper(net, mode, fields, clocks, moves);
+            stepper = new ModeStepper(net, mode, fields, clocks, moves, meter);
             steppers[mode] = stepper;
         }
         return stepper;

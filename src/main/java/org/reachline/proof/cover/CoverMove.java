@@ -1,5 +1,9 @@
 package org.reachline.proof.cover;
 
+import static org.reachline.proof.cover.SearchMeter.OBJECT_BYTES;
+import static org.reachline.proof.cover.SearchMeter.bytesOf;
+import static org.reachline.proof.cover.SearchMeter.bytesOfInts;
+
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +52,18 @@ record CoverMove(
         int starter,
         int timer,
         @Nullable CoverSwitch change) {
+    /** Its transitions are boxed, and listed once more by its group. */
+    long heapBytes() {
+        return 4 * OBJECT_BYTES
+                + bytesOfInts(6L * transitions.size())
+                + bytesOfInts(windows.length)
+                + bytesOf(restarts)
+                + 2 * bytesOfInts(2L * addend.length)
+                + bytesOfInts(gains.length)
+                + bytesOf(signals)
+                + bytesOfInts(assumedPorts.length);
+    }
+
     boolean isExit() {
         return change != null && change.target() == CoverSwitch.EXIT;
     }

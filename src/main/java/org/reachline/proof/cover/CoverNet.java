@@ -20,6 +20,19 @@ public record CoverNet(
     /** No window, cap or measured time is longer, so that sums of bounds fit an int. */
     public static final int LONGEST_TIME = 1 << 27;
 
+    /** For a transition or a switch, with its arcs and its guard. */
+    private static final int BYTES_PER_PART = 400;
+
+    /** Returns about what it takes. */
+    long heapBytes() {
+        long bytes = (long) BYTES_PER_PART * switches.size();
+        for (CoverMode mode : modes) {
+            bytes += (long) BYTES_PER_PART * mode.transitions().size()
+                    + SearchMeter.bytesOfInts((long) placeCount() + mode.facts().size());
+        }
+        return bytes;
+    }
+
     int placeCount() {
         return tokenLimits.size();
     }

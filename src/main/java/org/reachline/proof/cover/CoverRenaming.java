@@ -1,5 +1,7 @@
 package org.reachline.proof.cover;
 
+import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,10 +47,7 @@ record CoverRenaming(int[] places, int[] modes, int[] facts, int[] signals) {
 
     /** Returns all its numbers, so that equal renamings have equal lists. */
     List<Integer> numbers() {
-        return List.of(places, modes, facts, signals).stream()
-                .flatMapToInt(IntStream::of)
-                .boxed()
-                .toList();
+        return IntArrayList.wrap(Ints.concat(places, modes, facts, signals));
     }
 
     int fact(int fact) {

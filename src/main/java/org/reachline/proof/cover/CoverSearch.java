@@ -20,13 +20,15 @@ public final class CoverSearch {
     private static final int BOUNDS_PER_MOVE = 128;
 
     private static final int LOOKS_PER_MOVE = 64;
-    private static final int EXPANSIONS_PER_POLL = 256;
+    /** So often the work is held against the budget. */
+    private static final int EXPANSIONS_PER_LOOK = 256;
 
     /** A search with a smaller budget is not worth a look for swaps. */
     private static final long WORK_FOR_SYMMETRY = 1_000_000;
 
+    final SearchMeter meter;
+
     private final CoverNet net;
-    private final MemoryAccount memory;
     private final long mostWork;
 
     private final List<ZoneLists> zones = new ArrayList<>();
@@ -46,7 +48,8 @@ public final class CoverSearch {
     /** @param mostWork counts the moves from zones, each of which takes some tenths of a microsecond */
     public CoverSearch(CoverNet net, MemoryAccount memory, long mostWork) {
         this.net = net;
-        this.memory = memory;
+        meter = new SearchMeter(memory);
+        meter.charge(net.heapBytes());
         this.mostWork = mostWork;
         workPerMarking =
                 (net.placeCount() + net.modes().getFirst().transitions().size()) / LOOKS_PER_MOVE;
@@ -76,10 +79,6 @@ public final class CoverSearch {
         }
     }
 
-    MemoryAccount memory() {
-        return memory;
-    }
-
     /** @param horizon the observer's clock is exact up to this time at least, and up to twice the sum of the net's timers */
     CoverGraph newGraph(long horizon) {
         return newGraph(horizon, List.of());
@@ -95,7 +94,7 @@ public final class CoverSearch {
     }
 
     CoverGraph newGraph(long horizon, List<CoverRenaming> swaps) {
-        graph = new CoverGraph(net, new ClockPlaces(net, horizon), new Symmetry(net, swaps), memory);
+        graph = new CoverGraph(net, new ClockPlaces(net, horizon), new Symmetry(net, swaps, meter), meter);
         return graph;
     }
 
@@ -117,13 +116,15 @@ public final class CoverSearch {
 
     /** Returns lists whose work counts as the search's. */
     ZoneLists newZoneLists() {
-        zones.add(new ZoneLists(memory));
+        zones.add(new ZoneLists(meter));
         return zones.getLast();
     }
 
     /** Counts one move from a zone with so many bounds. */
     void countMove(int size) {
-        work += 1 + size / BOUNDS_PER_MOVE;
+        int moves = 1 + size / BOUNDS_PER_MOVE;
+        work += moves;
+        meter.tick(moves);
     }
 
     /** Searches until nothing is new, or the observer has seen enough. */
@@ -140,7 +141,7 @@ public final class CoverSearch {
         for (long turn = 1; !pending.isEmpty() && !observer.hasSeenEnough(); turn++) {
             long next = pending.dequeueLong();
             expand(graph, stepper, (int) next, (int) (next >>> Integer.SIZE));
-            if (turn % EXPANSIONS_PER_POLL == 0) {
+            if (turn % EXPANSIONS_PER_LOOK == 0) {
                 spend(0);
             }
         }

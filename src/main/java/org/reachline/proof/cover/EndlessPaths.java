@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.proof.cover.PathFormula.FairSignals;
 import org.reachline.proof.cover.PathFormula.Inevitable;
 
@@ -62,6 +63,9 @@ final class EndlessPaths {
         EndlessPaths paths = new EndlessPaths(arena, fairness);
         markings.stream().forEach(marking -> paths.addEdges(marking, edges));
         paths.findDivergentParts(markings);
+        Stream.of(paths.divergent, paths.repeating, paths.recurring)
+                .map(SearchMeter::bytesOf)
+                .forEach(arena.meter::charge);
         return paths;
     }
 
@@ -79,6 +83,7 @@ final class EndlessPaths {
     }
 
     private void addEdges(int marking, IntPredicate edges) {
+        arena.meter.tick(1);
         for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
             CoverMove move = graph.move(edge);
             if (arena.isTaken(edge)
@@ -162,6 +167,7 @@ final class EndlessPaths {
 
     private void forEachInnerEdge(int[] part, IntConsumer action) {
         for (int marking : part) {
+            arena.meter.tick(1);
             for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
                 if (recurring.get(edge) && parts.isInner(marking, edge)) {
                     action.accept(edge);
@@ -172,6 +178,7 @@ final class EndlessPaths {
 
     /** Whether a marking is in the set of some place whose clock does not restart. */
     private boolean hasIdleClock(int marking, Map<Integer, BitSet> byPlace, BitSet restarted) {
+        arena.meter.tick(1);
         for (int place : graph.deadlines(marking).places) {
             BitSet own = byPlace.get(place);
             if (own != null && own.get(marking) && !restarted.get(place)) {

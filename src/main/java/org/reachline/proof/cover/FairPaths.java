@@ -5,7 +5,6 @@ import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.reachline.proof.cover.PathFormula.FairSignals;
 
 /**
@@ -14,6 +13,9 @@ import org.reachline.proof.cover.PathFormula.FairSignals;
  * transition, and that the urgent switches form no loop.
  */
 final class FairPaths {
+    /** For an edge of a library graph, and its two ends. */
+    private static final int BYTES_PER_SWITCH = 400;
+
     private FairPaths() {}
 
     /** Returns markings from all of whose real states there is one, or a path to an escape. The signals are those of all the model's lines. */
@@ -21,20 +23,33 @@ final class FairPaths {
         CoverGraph graph = arena.graph;
         BitSet doubtful = arena.where(marking -> (!switching && graph.mayBeFrozen(marking))
                 || arena.anyEdge(marking, edge -> isDoubtful(arena, marking, edge, lines, unavoidable)));
-        MutableGraph<Integer> urgent =
-                GraphBuilder.directed().allowsSelfLoops(true).build();
-        arena.reached.stream()
-                .forEach(marking -> IntStream.range(graph.firstEdge(marking), graph.firstEdge(marking + 1))
-                        .filter(edge -> graph.move(edge).mayLoop() && arena.isTaken(edge))
-                        .forEach(edge -> urgent.putEdge(marking, graph.knownTarget(edge))));
-        if (Graphs.hasCycle(urgent)) {
-            urgent.nodes().forEach(doubtful::set);
-        }
+        doubtful.or(arena.meter.briefly(() -> atLoopingSwitches(arena)));
         doubtful.andNot(escapes);
         return arena.allBut(arena.reaching(
                 doubtful,
                 arena.allBut(escapes),
                 edge -> graph.move(edge).change() == null || graph.move(edge).isUrgentSwitch()));
+    }
+
+    /** Returns the markings at either end of the urgent switches, if some of those form a loop. */
+    private static BitSet atLoopingSwitches(Arena arena) {
+        CoverGraph graph = arena.graph;
+        MutableGraph<Integer> urgent =
+                GraphBuilder.directed().allowsSelfLoops(true).build();
+        arena.reached.stream().forEach(marking -> {
+            arena.meter.tick(1);
+            for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
+                if (graph.move(edge).mayLoop() && arena.isTaken(edge)) {
+                    arena.meter.charge(BYTES_PER_SWITCH);
+                    urgent.putEdge(marking, graph.knownTarget(edge));
+                }
+            }
+        });
+        BitSet ends = new BitSet();
+        if (Graphs.hasCycle(urgent)) {
+            urgent.nodes().forEach(ends::set);
+        }
+        return ends;
     }
 
     /** Whether the path may have to take an edge that is rare, or that leaves the cover. */

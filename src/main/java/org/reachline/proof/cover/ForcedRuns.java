@@ -32,16 +32,19 @@ final class ForcedRuns {
     private int seenGains = -1;
 
     /** Each way and marking that has been added to the held ones, and is not yet confirmed. */
-    private final IntArrayList added = new IntArrayList();
+    private final IntArrayList added;
 
     /** A goal, with the place whose clock forces the run, or else a path. */
     record Way(int goal, int place, @Nullable SurePath path) {}
 
-    ForcedRuns(Game game, Way first) {
+    /** @param added a list to work in, which the runs of one game share */
+    ForcedRuns(Game game, Way first, IntArrayList added) {
         this.game = game;
+        this.added = added;
         arena = game.arena;
         graph = arena.graph;
         ways = new Orbit<>(graph.symmetry, first, this::renamed);
+        arena.meter.charge(ways.heapBytes());
         domains = ways.members.stream().map(this::domainOf).toArray(BitSet[]::new);
         held = Stream.generate(BitSet::new).limit(ways.size()).toList();
     }
@@ -63,6 +66,8 @@ final class ForcedRuns {
             domain.or(goal == NONE ? arena.reached : arena.where(marking -> !graph.holds(goal, marking)));
         }
         domain.and(game.through.get(way.goal));
+        // The held markings are some of these.
+        arena.meter.charge(2 * SearchMeter.bytesOf(domain));
         return domain;
     }
 
@@ -89,6 +94,7 @@ final class ForcedRuns {
                 game.win(way.goal, marking);
             }
         }
+        arena.meter.refund(added.size() / 2L * Arena.BYTES_PER_PAIR);
         arena.search.spend(added.size() / 2);
     }
 
@@ -99,6 +105,7 @@ final class ForcedRuns {
             }
         };
         for (int at = seenGains; at < game.gains.size(); at += 2) {
+            arena.meter.tick(ways.size());
             for (int way = 0; way < ways.size(); way++) {
                 if (ways.members.get(way).goal == game.gains.getInt(at)) {
                     arena.forEachSource(ways, way, game.gains.getInt(at + 1), addIfHopeful);
@@ -116,7 +123,9 @@ final class ForcedRuns {
     }
 
     private void add(int way, int marking) {
+        arena.meter.tick(1);
         if (isOpen(way, marking)) {
+            arena.meter.charge(Arena.BYTES_PER_PAIR);
             held.get(way).set(marking);
             added.add(way);
             added.add(marking);
@@ -142,6 +151,7 @@ final class ForcedRuns {
 
     /** @param hopefully whether to take each marking for held that the run can be in */
     private boolean isHeld(int index, int marking, boolean hopefully) {
+        arena.meter.tick(1);
         Way way = ways.members.get(index);
         IntPredicate goesOn = edge -> {
             int next = ways.after(graph.renaming(edge), index);

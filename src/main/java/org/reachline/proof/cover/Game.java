@@ -95,6 +95,15 @@ final class Game {
     }
 
     private void play(List<SurePath> paths) {
+        var _ = arena.meter.briefly(() -> {
+            arena.meter.charge(
+                    goals.size() * SearchMeter.bytesOf(arena.reached) + gains.size() / 2L * Arena.BYTES_PER_PAIR);
+            winAll(paths);
+            return won;
+        });
+    }
+
+    private void winAll(List<SurePath> paths) {
         for (int goal = 0; goal < goals.size(); goal++) {
             int own = goal;
             arena.where(marking -> !won.get(own).get(marking) && winsByOneMove(own, marking)).stream()
@@ -125,9 +134,10 @@ final class Game {
         }
         List<ForcedRuns> ways = new ArrayList<>();
         Set<ForcedRuns.Way> seen = new HashSet<>();
+        IntArrayList added = new IntArrayList();
         for (ForcedRuns.Way way : all) {
             if (!seen.contains(way)) {
-                ways.add(new ForcedRuns(this, way));
+                ways.add(new ForcedRuns(this, way, added));
                 seen.addAll(ways.getLast().ways.members);
             }
         }
@@ -150,6 +160,7 @@ final class Game {
     private void note(int goal, int marking) {
         if (!won.get(goal).get(marking)) {
             won.get(goal).set(marking);
+            arena.meter.charge(Arena.BYTES_PER_PAIR);
             gains.add(goal);
             gains.add(marking);
         }

@@ -121,6 +121,7 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
         private BitSet factsOf(int marking) {
             while (factsByMarking.size() <= marking) {
                 factsByMarking.add(graph.factsOf(factsByMarking.size()));
+                graph.meter.charge(SearchMeter.bytesOf(factsByMarking.getLast()));
             }
             return factsByMarking.get(marking);
         }
@@ -189,6 +190,7 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
         }
 
         private int tagAfter(History before, CoverMove step) {
+            graph.meter.charge(SearchMeter.OBJECT_BYTES);
             BitSet events = (BitSet) step.signals().clone();
             events.and(query.events);
             Label label = new Label(step.ownStart(), step.signals());
@@ -207,8 +209,10 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
                         .add(new Idling(phaseOf(source, tag), new Label(Start.FORCED, move.signals())));
             } else if (move.change() == null && (after & RESTART) != 0) {
                 int[] window = windows.get(graph.mode(source))
-                        .computeIfAbsent(new Passage(phaseOf(source, tag), phaseOf(target, after)), _ ->
-                                new int[] {Automaton.UNBOUNDED, 0});
+                        .computeIfAbsent(new Passage(phaseOf(source, tag), phaseOf(target, after)), _ -> {
+                            graph.meter.charge(SearchMeter.ENTRY_BYTES + 4 * SearchMeter.OBJECT_BYTES);
+                            return new int[] {Automaton.UNBOUNDED, 0};
+                        });
                 window[0] = Math.min(window[0], OpenZones.lowest(moments, rows - 1));
                 window[1] = Math.max(window[1], boundOf(moments, rows));
             }
@@ -252,6 +256,7 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
         }
 
         private List<Arc> arcsOf(int mode, List<Phase> phases) {
+            graph.meter.tick((long) phases.size() * windows.get(mode).size());
             Stream<Arc> moving = windows.get(mode).entrySet().stream()
                     .map(entry -> new Arc(
                             phases.indexOf(entry.getKey().source()),

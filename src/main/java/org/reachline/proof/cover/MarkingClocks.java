@@ -1,6 +1,8 @@
 package org.reachline.proof.cover;
 
 import static org.reachline.proof.cover.OpenZones.INFINITE;
+import static org.reachline.proof.cover.SearchMeter.OBJECT_BYTES;
+import static org.reachline.proof.cover.SearchMeter.bytesOfInts;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
@@ -10,12 +12,16 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Transition.Take;
+import org.reachline.platform.concurrent.Interruption;
 
 /**
  * The clocks of some markings, and what stops time in them. The clock of {@code places[i]} is the row i + 1 of their zones. A zone may
  * have one more row, the observer's, which stops nothing. One thread uses it at a time.
  */
 final class MarkingClocks {
+    /** The ways past the boxes multiply with each of them. */
+    private static final int BOXES_PER_POLL = 4;
+
     final int[] places;
     final boolean urgent;
 
@@ -72,6 +78,14 @@ final class MarkingClocks {
         }
     }
 
+    long heapBytes() {
+        long bytes = 3 * OBJECT_BYTES + 4 * bytesOfInts(caps.length) + bytesOfInts(eagerRows.length);
+        for (int[] box : boxes) {
+            bytes += bytesOfInts(box.length);
+        }
+        return bytes;
+    }
+
     /** Gives zones that hold all moments of the real states in one. It and they may be changed. */
     void wait(int[] states, int rows, Consumer<int[]> moments) {
         boolean usual = !hasWideBox;
@@ -98,6 +112,9 @@ final class MarkingClocks {
             OpenZones.delay(states, rows, limits);
             give(states, rows, moments);
             return;
+        }
+        if (next % BOXES_PER_POLL == BOXES_PER_POLL - 1) {
+            Interruption.poll();
         }
         int[] box = boxes.get(next);
         for (int at = 0; at < box.length; at += 3) {

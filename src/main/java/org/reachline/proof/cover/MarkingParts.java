@@ -7,6 +7,9 @@ import java.util.function.IntPredicate;
 
 /** Splits sets of a cover's markings into strongly connected parts, by Tarjan's search. One thread uses it at a time. */
 final class MarkingParts {
+    /** It takes that much on the stack and the path, or as a part of its own. */
+    private static final int BYTES_PER_MARKING = 32;
+
     private final CoverGraph graph;
     private final CoverSearch search;
 
@@ -21,8 +24,8 @@ final class MarkingParts {
     MarkingParts(Arena arena) {
         graph = arena.graph;
         search = arena.search;
-        setOf = search.memory().newInts(graph.size());
-        depth = search.memory().newInts(graph.size());
+        setOf = search.meter.memory.newInts(graph.size());
+        depth = search.meter.memory.newInts(graph.size());
     }
 
     /** Whether an edge that has been followed stays within a part. */
@@ -33,6 +36,10 @@ final class MarkingParts {
     /** Returns the parts that some edges form among some markings. All those edges have been followed. */
     List<int[]> split(int[] markings, IntPredicate edges) {
         search.spend(4L * markings.length);
+        return search.meter.briefly(() -> findParts(markings, edges));
+    }
+
+    private List<int[]> findParts(int[] markings, IntPredicate edges) {
         int unplaced = ++sets;
         for (int marking : markings) {
             setOf[marking] = unplaced;
@@ -84,6 +91,8 @@ final class MarkingParts {
     }
 
     private int push(int marking, IntArrayList stack) {
+        search.meter.tick(1);
+        search.meter.charge(BYTES_PER_MARKING);
         stack.push(marking);
         depth[marking] = stack.size();
         return stack.size();

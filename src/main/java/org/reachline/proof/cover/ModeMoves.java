@@ -1,6 +1,9 @@
 package org.reachline.proof.cover;
 
 import static org.reachline.proof.cover.CoverTransition.NO_OPTION;
+import static org.reachline.proof.cover.SearchMeter.ENTRY_BYTES;
+import static org.reachline.proof.cover.SearchMeter.OBJECT_BYTES;
+import static org.reachline.proof.cover.SearchMeter.bytesOfInts;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -30,10 +33,17 @@ import org.reachline.semantics.step.IndexedNet;
  * Those places and the twins follow the mode's own. One thread uses it at a time.
  */
 final class ModeMoves {
+    /** A move may be the only one of its group. */
+    private static final int BYTES_PER_GROUP = ENTRY_BYTES + 6 * OBJECT_BYTES;
+
     final IndexedNet net;
     final CoverMode mode;
 
     private final MarkingFields fields;
+    private final SearchMeter meter;
+
+    /** All bits of a packed marking. */
+    private final long[] everything;
     /** The moves of all modes, by their ids. */
     private final List<CoverMove> all;
 
@@ -42,8 +52,11 @@ final class ModeMoves {
     private final Map<Set<Take>, Integer> timers = new HashMap<>();
     private final IntArrayList key = new IntArrayList();
 
-    ModeMoves(CoverNet cover, int index, MarkingFields fields, List<CoverMove> all) {
+    ModeMoves(CoverNet cover, int index, MarkingFields fields, List<CoverMove> all, SearchMeter meter) {
         this.fields = fields;
+        this.meter = meter;
+        everything = new long[fields.words];
+        Arrays.fill(everything, -1);
         this.all = all;
         mode = cover.modes().get(index);
         net = new IndexedNet(configurationOf(mode), cover.rules());
@@ -100,10 +113,16 @@ final class ModeMoves {
             move = newStep(
                     Arrays.stream(transitions, 0, count).sorted().boxed().toList(),
                     key.subList(1 + count, key.size()).toIntArray());
+            meter.charge(ENTRY_BYTES + OBJECT_BYTES + bytesOfInts(key.size()));
             steps.put(key.clone(), move);
-            all.add(move);
+            add(move);
         }
         return move;
+    }
+
+    private void add(CoverMove move) {
+        meter.charge(BYTES_PER_GROUP + move.heapBytes());
+        all.add(move);
     }
 
     private CoverMove newStep(List<Integer> withTwins, int[] windows) {
@@ -123,8 +142,6 @@ final class ModeMoves {
             taken.or(own.get(member).inputs());
         }
         long[] addend = new long[fields.words];
-        long[] everything = new long[fields.words];
-        Arrays.fill(everything, -1);
         IntStream.range(0, change.length).forEach(place -> fields.add(addend, place, change[place]));
         BitSet sent = hit(mode.ports().stream().map(CoverMode.Port::senders).toList(), members);
         boolean single = starters.size() == 1;
@@ -251,7 +268,7 @@ final class ModeMoves {
                 CoverQuery.NONE,
                 CoverQuery.NONE,
                 change);
-        all.add(move);
+        add(move);
         return move;
     }
 }

@@ -1,6 +1,9 @@
 package org.reachline.proof.cover;
 
 import static java.util.Objects.requireNonNull;
+import static org.reachline.proof.cover.SearchMeter.ENTRY_BYTES;
+import static org.reachline.proof.cover.SearchMeter.OBJECT_BYTES;
+import static org.reachline.proof.cover.SearchMeter.bytesOfInts;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -21,6 +24,9 @@ final class ModeStepper implements StepRelation.Visitor {
     /** Under concurrent firing, a marking with more steps than this ends the search. */
     private static final int MOST_MOVES = 4096;
 
+    /** For the indexes of one place or transition. */
+    private static final int BYTES_PER_PART = 400;
+
     private static final Comparator<CoverMove> BY_CHOICE =
             Comparator.comparingInt(CoverMove::option).thenComparingInt(CoverMove::group);
 
@@ -31,6 +37,7 @@ final class ModeStepper implements StepRelation.Visitor {
 
     private final IndexedNet net;
     private final ClockPlaces clocks;
+    private final SearchMeter meter;
     private final StepRelation relation;
     private final List<CoverMove> switches;
     /** By transition, the one step of a starter that forces nothing. */
@@ -44,10 +51,19 @@ final class ModeStepper implements StepRelation.Visitor {
     private final IntArrayList key = new IntArrayList();
     private final List<CoverMove> found = new ArrayList<>();
 
-    ModeStepper(CoverNet cover, int mode, MarkingFields fields, ClockPlaces clocks, List<CoverMove> all) {
+    ModeStepper(
+            CoverNet cover,
+            int mode,
+            MarkingFields fields,
+            ClockPlaces clocks,
+            List<CoverMove> all,
+            SearchMeter meter) {
         this.clocks = clocks;
-        moves = new ModeMoves(cover, mode, fields, all);
+        this.meter = meter;
+        moves = new ModeMoves(cover, mode, fields, all, meter);
         net = moves.net;
+        meter.charge((long) BYTES_PER_PART * (net.placeCount() + net.transitionCount()));
+        meter.tick(cover.switches().size());
         marking = net.configuration().places().stream().mapToInt(Place::tokens).toArray();
         relation = new StepRelation(net, (_, _) -> {});
         relation.moveTo(marking);
@@ -106,6 +122,7 @@ final class ModeStepper implements StepRelation.Visitor {
             int[] longer = Arrays.copyOf(start, start.length + 1);
             longer[start.length] = starters.getInt(index);
             int before = found.size();
+            meter.tick(longer.length);
             relation.visitSteps(longer, this);
             if (found.size() > before) {
                 extend(longer, index + 1);
@@ -151,6 +168,7 @@ final class ModeStepper implements StepRelation.Visitor {
             for (int index = clockCount + 1; index < key.size(); index++) {
                 known.add(net.timedTakes(key.getInt(index)), net.lingers(key.getInt(index)));
             }
+            meter.charge(ENTRY_BYTES + OBJECT_BYTES + bytesOfInts(key.size()) + known.heapBytes());
             deadlines.put(key.clone(), known);
         }
         return known;

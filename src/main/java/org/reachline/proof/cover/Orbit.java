@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ordering.Orders;
+import org.reachline.platform.concurrent.Interruption;
 
 /**
  * All that a cover's swaps make of one thing, such as the goal "this oven bakes" for each of some equal ovens. An edge renames the marking that
@@ -49,6 +50,7 @@ final class Orbit<T> {
         Set<T> seen = new HashSet<>(members);
         for (int index = 0; index < members.size() && members.size() <= most; index++) {
             for (CoverRenaming swap : swaps) {
+                Interruption.poll();
                 T image = renamed.apply(swap, members.get(index));
                 if (seen.add(image)) {
                     members.add(image);
@@ -60,6 +62,12 @@ final class Orbit<T> {
 
     int size() {
         return members.size();
+    }
+
+    /** Returns about what it takes before it has followed an edge. */
+    long heapBytes() {
+        return (long) members.size() * (SearchMeter.ENTRY_BYTES + 2 * SearchMeter.OBJECT_BYTES)
+                + 2 * SearchMeter.bytesOfInts(forwards.length);
     }
 
     int indexOf(T member) {
@@ -86,6 +94,8 @@ final class Orbit<T> {
     private int[] forwardsOf(int renaming) {
         int[] known = forwards[renaming];
         if (known == null) {
+            symmetry.meter.charge(2 * SearchMeter.bytesOfInts(members.size()));
+            symmetry.meter.tick(members.size());
             known = members.stream()
                     .mapToInt(member -> indexOf(renamed.apply(symmetry.renaming(renaming), member)))
                     .toArray();

@@ -48,7 +48,7 @@ final class PathJudge {
         BitSet holding = known.get(formula);
         if (holding == null) {
             holding = findSurely(formula);
-            known.put(formula, holding);
+            known.put(formula, arena.kept(holding));
         }
         return holding;
     }
@@ -133,7 +133,8 @@ final class PathJudge {
     private BitSet surelyReaching(CanReach reach) {
         Game game = gameOf(reach);
         List<BitSet> won = game.solve();
-        IntStream.range(0, won.size()).forEach(member -> known.put(game.goals.members.get(member), won.get(member)));
+        IntStream.range(0, won.size())
+                .forEach(member -> known.put(game.goals.members.get(member), arena.kept(won.get(member))));
         return won.getFirst();
     }
 

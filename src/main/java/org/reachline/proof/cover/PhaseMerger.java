@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.proof.cover.Automaton.Arc;
 
 /** Merges the phases of an automaton that have the same facts, caps and future in every mode. That changes none of its runs. */
@@ -20,6 +21,7 @@ final class PhaseMerger {
             Map<List<?>, Integer> known = new HashMap<>();
             int[] coarser = classes.clone();
             for (int phase = 0; phase < classes.length; phase++) {
+                Interruption.poll();
                 classes[phase] = known.computeIfAbsent(signatureOf(phase, whole, coarser), _ -> known.size());
             }
             before = count;

@@ -97,9 +97,14 @@ public record RegionQuery(
         int modes = arena.graph.net.modes().size();
         List<Set<BitSet>> values =
                 Stream.<Set<BitSet>>generate(HashSet::new).limit(2L * modes).toList();
-        arena.reached.stream()
-                .forEach(marking -> values.get(2 * arena.graph.mode(marking) + (sure.get(marking) ? 0 : 1))
-                        .add(arena.graph.factsOf(marking).get(0, facts)));
+        arena.reached.stream().forEach(marking -> {
+            arena.meter.tick(1 + facts);
+            BitSet own = arena.graph.factsOf(marking).get(0, facts);
+            if (values.get(2 * arena.graph.mode(marking) + (sure.get(marking) ? 0 : 1))
+                    .add(own)) {
+                arena.meter.charge(SearchMeter.ENTRY_BYTES + SearchMeter.bytesOf(own));
+            }
+        });
         for (int mode = 0; mode < modes; mode++) {
             for (int image : new Orbit<>(arena.graph.symmetry, mode, (swap, own) -> swap.modes()[own]).members) {
                 values.get(2 * mode).addAll(values.get(2 * image));

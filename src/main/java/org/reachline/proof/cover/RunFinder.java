@@ -21,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunFinder implements ZoneStepper.Sink {
     private static final int MOST_ZONES = 200;
-    private static final int BYTES_PER_ZONE = 64;
-    private static final int EXPANSIONS_PER_POLL = 64;
+
+    /** A zone is that of an arrival or of a source. A cell has a list of arrivals. */
+    private static final int BYTES_PER_ZONE = 2 * SearchMeter.OBJECT_BYTES;
+
+    private static final int BYTES_PER_CELL = 4 * SearchMeter.OBJECT_BYTES;
+    private static final int EXPANSIONS_PER_LOOK = 64;
 
     private final CoverSearch search;
     private final CoverGraph graph;
@@ -59,7 +63,7 @@ final class RunFinder implements ZoneStepper.Sink {
         graph.net.entries().stream().forEach(stepper::enter);
         for (long turn = 1; last == null && !pending.isEmpty(); turn++) {
             expand(pending.remove());
-            if (turn % EXPANSIONS_PER_POLL == 0) {
+            if (turn % EXPANSIONS_PER_LOOK == 0) {
                 search.spend(0);
             }
         }
@@ -83,7 +87,7 @@ final class RunFinder implements ZoneStepper.Sink {
     }
 
     private int[] copy(int[] array, int at, int rows) {
-        search.memory().take(BYTES_PER_ZONE + (long) rows * rows * Integer.BYTES);
+        search.meter.charge(BYTES_PER_ZONE + (long) rows * rows * Integer.BYTES);
         return Arrays.copyOfRange(array, at, at + rows * rows);
     }
 
@@ -95,8 +99,10 @@ final class RunFinder implements ZoneStepper.Sink {
         MarkingClocks deadlines = graph.deadlines(marking);
         OpenZones.extrapolate(zone, rows, deadlines.stops);
         observer.reached(tag, marking, zone, rows);
-        Cell cell = cells.computeIfAbsent(
-                (long) tag << Integer.SIZE | marking, _ -> new Cell(tag, marking, cells.size(), new ArrayList<>(1)));
+        Cell cell = cells.computeIfAbsent((long) tag << Integer.SIZE | marking, _ -> {
+            search.meter.charge(BYTES_PER_CELL);
+            return new Cell(tag, marking, cells.size(), new ArrayList<>(1));
+        });
         if (observer.hasSeenEnough()) {
             last = new Arrival(cell, copy(zone, 0, rows), rows, source, edge);
         } else if (!zones.holds(cell.list, zone, rows)) {
@@ -115,6 +121,7 @@ final class RunFinder implements ZoneStepper.Sink {
         Arrival arrival = end;
         for (Source from = end.source; from != null; from = arrival.source) {
             search.spend(1);
+            search.meter.charge(3 * SearchMeter.OBJECT_BYTES + SearchMeter.bytesOfInts(graph.net.placeCount()));
             int rows = stepper.startFrom(from.cell.marking, from.cell.tag);
             stepper.follow(arrival.edge, graph.move(arrival.edge), from.zone, 0);
             int[] moments = stepper.moments;

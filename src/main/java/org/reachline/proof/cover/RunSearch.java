@@ -6,19 +6,22 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.reachline.model.Formula;
 
 /** Seeks runs of a cover that show why a proof has failed. Each method takes a new search, and throws once that has spent its budget. */
 public final class RunSearch {
     private RunSearch() {}
 
     /**
-     * Some facts that a run passes through in their order.
+     * Some sights that a run passes through in their order. There may be as many as a long run has steps, so each is asked for only where it may be next.
      *
-     * @param endsAtLastFact whether reaching the last is all that is wanted
+     * @param sights gives the formula for a position among them, and a mode
+     * @param endsAtLastSight whether reaching the last is all that is wanted
      */
-    public record Guide(List<Integer> facts, boolean endsAtLastFact) {}
+    public record Guide(int length, BiFunction<Integer, Integer, Formula> sights, boolean endsAtLastSight) {}
 
     /** Returns a run that breaks a query's only check, or its limit. */
     public static Optional<CoverRun> breaking(CoverSearch search, BreakableQuery query) {
@@ -49,7 +52,14 @@ public final class RunSearch {
         Arena arena = new Arena(graph, search);
         BitSet maybe = new PathJudge(arena, asked.switching()).maybe(asked.formula());
         Set<List<Integer>> harmless = new HashSet<>();
-        maybe.stream().forEach(marking -> harmless.add(appearance(graph.visit(marking), hidden)));
+        maybe.stream().forEach(marking -> {
+            search.meter.tick(graph.net.placeCount());
+            if (harmless.add(appearance(graph.visit(marking), hidden))) {
+                search.meter.charge(SearchMeter.ENTRY_BYTES
+                        + SearchMeter.OBJECT_BYTES
+                        + SearchMeter.bytesOfInts(graph.net.placeCount()));
+            }
+        });
         BitSet falsifying = arena.where(
                 marking -> !maybe.get(marking) && !harmless.contains(appearance(graph.visit(marking), hidden)));
         return mode -> {

@@ -1,5 +1,7 @@
 package org.reachline.proof.cover;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -74,12 +76,13 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
             List<Renamed> all = new ArrayList<>();
             for (int index = 0; index < query.checks.size(); index++) {
                 for (Check check : new Orbit<>(graph.symmetry, query.checks.get(index), Check::renamed).members) {
+                    graph.meter.charge(2 * SearchMeter.OBJECT_BYTES);
                     all.add(new Renamed(index, check));
                 }
             }
+            ListMultimap<Integer, Renamed> byMode = Multimaps.index(all, own -> own.check.mode);
             checksByMode = IntStream.range(0, graph.net.modes().size())
-                    .mapToObj(mode ->
-                            all.stream().filter(own -> own.check.mode == mode).toArray(Renamed[]::new))
+                    .mapToObj(mode -> byMode.get(mode).toArray(Renamed[]::new))
                     .toArray(Renamed[][]::new);
         }
 
@@ -112,7 +115,11 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
         public void breached(int source, int edge) {
             graph.breachesOf(source, edge).stream()
                     .filter(breach -> query.ports.get(breach.port()))
-                    .forEach(breaches::add);
+                    .forEach(breach -> {
+                        if (breaches.add(breach)) {
+                            graph.meter.charge(2 * SearchMeter.ENTRY_BYTES + SearchMeter.bytesOf(breach.values()));
+                        }
+                    });
         }
 
         @Override

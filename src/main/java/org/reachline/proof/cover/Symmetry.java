@@ -20,6 +20,7 @@ final class Symmetry {
     private static final int UNKNOWN = -1;
 
     final List<CoverRenaming> swaps;
+    final SearchMeter meter;
 
     /** By swap, the lower place of each pair that it exchanges, in ascending order. */
     private final int[][] lowerPlaces;
@@ -33,8 +34,10 @@ final class Symmetry {
     /** By renaming and then by swap, the number of the two in a row. */
     private final IntArrayList products = new IntArrayList();
 
-    Symmetry(CoverNet net, List<CoverRenaming> swaps) {
+    Symmetry(CoverNet net, List<CoverRenaming> swaps, SearchMeter meter) {
         this.swaps = swaps;
+        this.meter = meter;
+        swaps.forEach(swap -> meter.charge(bytesOf(swap)));
         lowerPlaces = swaps.stream()
                 .map(swap -> IntStream.range(0, net.placeCount())
                         .filter(place -> place < swap.places()[place])
@@ -65,6 +68,7 @@ final class Symmetry {
         int renaming = IDENTITY;
         for (int swap = 0, idle = 0; idle < swaps.size(); swap = (swap + 1) % swaps.size(), idle++) {
             if (lowers(swap, packed, fields)) {
+                meter.tick(1);
                 exchange(swap, packed, fields);
                 renaming = productOf(renaming, swap);
                 idle = 0;
@@ -110,8 +114,16 @@ final class Symmetry {
         return products.getInt(at);
     }
 
+    /** Its numbers are kept twice, and its places a third time. */
+    private static long bytesOf(CoverRenaming renaming) {
+        return 8 * SearchMeter.OBJECT_BYTES
+                + SearchMeter.bytesOfInts(3L * renaming.places().length
+                        + 2L * (renaming.modes().length + renaming.facts().length + renaming.signals().length));
+    }
+
     private int numberOf(CoverRenaming renaming) {
         return numbers.computeIfAbsent(renaming.numbers(), _ -> {
+            meter.charge(bytesOf(renaming) + SearchMeter.bytesOfInts(2L * swaps.size()));
             renamings.add(renaming);
             oldPlaces.add(Orders.positions(renaming.places()));
             int[] unknown = new int[swaps.size()];

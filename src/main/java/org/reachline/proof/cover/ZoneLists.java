@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * Numbered lists of zones, each of which only ever gains points. In a list that is full, a new zone and the nearest one become their hull. A list
@@ -16,9 +15,6 @@ final class ZoneLists {
 
     private static final int GROWTHS_PER_ZONE = 40;
 
-    private static final int BYTES_PER_LIST = 20;
-    private static final long BYTES_AT_ONCE = 1 << 16;
-
     /** Each list's array begins with these numbers, and its zones follow. The zones from {@code EXPANDED} on are fresh. */
     private static final int COUNT = 0;
 
@@ -27,15 +23,14 @@ final class ZoneLists {
     private static final int IS_HULL = 3;
     static final int FIRST_ZONE = 4;
 
-    private final MemoryAccount memory;
+    private final SearchMeter meter;
     private int[] @Nullable [] lists = new int[0][];
-    private long unpaidBytes;
 
     /** The zones that additions have looked at. */
     long comparisons;
 
-    ZoneLists(MemoryAccount memory) {
-        this.memory = memory;
+    ZoneLists(SearchMeter meter) {
+        this.meter = meter;
     }
 
     int count(int list) {
@@ -143,10 +138,10 @@ final class ZoneLists {
     private int[] newList(int list, int size) {
         if (list >= lists.length) {
             int length = Math.max(2 * lists.length, list + 64);
-            pay((long) (length - lists.length) * Integer.BYTES);
+            meter.charge((long) (length - lists.length) * Integer.BYTES);
             lists = Arrays.copyOf(lists, length);
         }
-        pay(BYTES_PER_LIST + (long) (FIRST_ZONE + size) * Integer.BYTES);
+        meter.charge(SearchMeter.bytesOfInts(FIRST_ZONE + size));
         int[] zones = new int[FIRST_ZONE + size];
         lists[list] = zones;
         return zones;
@@ -157,18 +152,10 @@ final class ZoneLists {
         int[] roomy = zones;
         if (at + size > zones.length) {
             roomy = Arrays.copyOf(zones, at + size * (1 + zones[COUNT] / 2));
-            pay((long) (roomy.length - zones.length) * Integer.BYTES);
+            meter.charge((long) (roomy.length - zones.length) * Integer.BYTES);
             lists[list] = roomy;
         }
         System.arraycopy(zone, 0, roomy, at, size);
         roomy[COUNT]++;
-    }
-
-    private void pay(long bytes) {
-        unpaidBytes += bytes;
-        if (unpaidBytes >= BYTES_AT_ONCE) {
-            memory.take(unpaidBytes);
-            unpaidBytes = 0;
-        }
     }
 }

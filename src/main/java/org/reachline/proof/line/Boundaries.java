@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.reachline.model.Formula;
@@ -49,15 +50,15 @@ public final class Boundaries {
     public static List<Boundary> of(StationLine line) {
         BitSet all = new BitSet();
         all.set(0, line.stations().size());
-        return among(line, all, all);
+        return List.copyOf(among(line, all, all).values());
     }
 
     /**
-     * Returns one for each station, which shows only what the stations of a slice need of each other. It has the same inputs as in the whole line.
+     * Returns one for each station of a slice, in their order, which shows only what those need of each other. It has the same inputs as in the whole line.
      *
      * @param watched the stations whose steps a question reads
      */
-    public static List<Boundary> among(StationLine line, BitSet slice, BitSet watched) {
+    public static Map<Integer, Boundary> among(StationLine line, BitSet slice, BitSet watched) {
         Boundaries finder = new Boundaries(line, slice);
         for (int mode = 0; mode < line.modes().size(); mode++) {
             Interruption.poll();
@@ -73,13 +74,14 @@ public final class Boundaries {
         return finder.boundaries(watched);
     }
 
-    private List<Boundary> boundaries(BitSet watched) {
+    private Map<Integer, Boundary> boundaries(BitSet watched) {
         Map<Integer, Map<Fires, List<Trigger>>> ports = new LinkedHashMap<>();
         senders.forEach((trigger, drivers) -> ports.computeIfAbsent(trigger.station, _ -> new LinkedHashMap<>())
                 .computeIfAbsent(new Fires(drivers), _ -> new ArrayList<>())
                 .add(trigger));
         Set<Fires> sent = new LinkedHashSet<>();
         ports.forEach((station, own) -> own.forEach((input, triggers) -> {
+            Interruption.poll();
             if (!isQuiet(input)) {
                 observeReadiness(triggers);
                 observePartsAway(triggers.getFirst());
@@ -89,16 +91,20 @@ public final class Boundaries {
             }
         }));
 
-        return line.stations().stream()
-                .map(station -> boundaryOf(
+        Map<Integer, Boundary> boundaries = new TreeMap<>();
+        inside.stream()
+                .forEach(station -> boundaries.put(
                         station,
-                        List.copyOf(
-                                ports.getOrDefault(station.index(), Map.of()).keySet()),
-                        sent))
-                .toList();
+                        boundaryOf(
+                                line.stations().get(station),
+                                List.copyOf(
+                                        ports.getOrDefault(station, Map.of()).keySet()),
+                                sent)));
+        return boundaries;
     }
 
     private Boundary boundaryOf(Station station, List<Fires> inputs, Set<Fires> sent) {
+        Interruption.poll();
         BitSet quiet = new BitSet();
         for (int input = 0; input < inputs.size(); input++) {
             quiet.set(input, isQuiet(inputs.get(input)));

@@ -2,6 +2,8 @@ package org.reachline.proof.line;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -100,8 +102,14 @@ public final class CoverBuilder {
         return facts.size() - 1;
     }
 
+    /** Returns the cover's markings in which a condition surely holds. */
+    public Formula surely(LineCondition condition) {
+        return places.bound(condition, false);
+    }
+
     /** Adds the signal of some transitions, unless an interface hides whether they fire. */
     public OptionalInt signal(Fires steps) {
+        Interruption.poll();
         for (int mode : modes) {
             Set<Integer> all = new HashSet<>(steps.transitions().get(mode));
             Set<Integer> hidden = new HashSet<>(all);
@@ -184,7 +192,6 @@ public final class CoverBuilder {
         Map<CoverMode, Integer> alike = new HashMap<>();
         Map<Integer, Integer> modeOf = new HashMap<>();
         for (int mode : modes) {
-            Interruption.poll();
             CoverMode own = modeOf(mode);
             int index = apart ? distinct.size() : alike.computeIfAbsent(own, _ -> distinct.size());
             if (index == distinct.size()) {
@@ -219,6 +226,7 @@ public final class CoverBuilder {
         Map<Integer, ModeTransitions> transitions = new HashMap<>();
         List<Move> moves = new ArrayList<>();
         for (CoverRun.TimedMove move : run.moves()) {
+            Interruption.poll();
             int mode = modes.get(run.visits().get(moves.size()).mode());
             if (move.change() == null) {
                 ModeTransitions own =
@@ -237,6 +245,7 @@ public final class CoverBuilder {
     }
 
     private CoverMode modeOf(int mode) {
+        Interruption.poll();
         ModeTransitions transitions = new ModeTransitions(places, line.mode(mode));
         InterfaceEdges edges = new InterfaceEdges(places, mode, transitions);
         int firstPort = 0;
@@ -297,18 +306,19 @@ public final class CoverBuilder {
                                 .add(mode));
             }
         }
-        return sources.keySet().stream()
-                .map(change -> wanted == Switches.WITH_EXITS
-                                && modes.stream()
-                                        .filter(mode -> requireNonNull(modeOf.get(mode)) == change.source())
-                                        .allMatch(sources.getOrDefault(change, Set.of())::contains)
-                        ? change
-                        : change.neverSure())
+        Multiset<Integer> alike = HashMultiset.create(modeOf.values());
+        return sources.entrySet().stream()
+                .map(entry -> wanted == Switches.WITH_EXITS
+                                && entry.getValue().size()
+                                        == alike.count(entry.getKey().source())
+                        ? entry.getKey()
+                        : entry.getKey().neverSure())
                 .distinct()
                 .toList();
     }
 
     private Optional<CoverSwitch> switchOf(LineSwitch change, Map<Integer, Integer> modeOf) {
+        Interruption.poll();
         int source = requireNonNull(modeOf.get(change.source()));
         int target = change.keepsAnything() || wanted == Switches.ALL
                 ? requireNonNull(modeOf.get(change.target()))

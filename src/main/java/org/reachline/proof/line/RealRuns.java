@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.semantics.interpreter.Interpreter;
 
 /** Holds moves that a search of zones has timed against the interpreter. */
@@ -19,6 +20,7 @@ public final class RealRuns {
         List<Move> edges = new ArrayList<>();
         State state = interpreter.initial();
         for (Move move : moves) {
+            Interruption.poll();
             State source = state;
             Move cut = move.withDelay(Math.min(move.delay(), interpreter.longestWait(source)));
             Optional<State> target = interpreter.followAtAnyMoment(source, cut);

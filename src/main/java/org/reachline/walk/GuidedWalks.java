@@ -2,12 +2,14 @@ package org.reachline.walk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.decide.Board;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.walk.WalkTargets.Subject;
@@ -176,12 +178,26 @@ final class GuidedWalks {
         var _ = walk(new WalkPlan(WalkStart.after(start), moves, WalkHabits.draw(nets.habitCount(), random)));
     }
 
-    /** Returns about what the paths of its records take. */
-    long heapBytesOfRecords() {
-        return leads.heapBytes()
-                + waits.timers().stream()
-                        .mapToLong(timer -> timer.longest.heapBytes() + timer.shortest.heapBytes())
-                        .sum();
+    /** Returns about what the walks take that some series keep for their records, failures and entries. */
+    static long heapBytesOfKeptWalks(List<GuidedWalks> series) {
+        List<WalkRecord.Run> runs = series.stream()
+                .flatMap(GuidedWalks::allRecords)
+                .flatMap(record -> Stream.ofNullable(record.run()))
+                .toList();
+        List<WalkFindings.Failure> failures =
+                series.stream().flatMap(walks -> walks.findings.ownFailures()).toList();
+        return WalkPath.heapBytesOf(Streams.concat(
+                        series.stream().flatMap(walks -> walks.tour.entries()),
+                        runs.stream().map(WalkRecord.Run::path),
+                        failures.stream().map(WalkFindings.Failure::path)))
+                + WalkHabits.heapBytesOf(Stream.concat(
+                        runs.stream().map(WalkRecord.Run::habits),
+                        failures.stream().flatMap(failure -> Stream.ofNullable(failure.habits()))));
+    }
+
+    private Stream<WalkRecord> allRecords() {
+        return Stream.concat(
+                leads.records(), waits.timers().stream().flatMap(timer -> Stream.of(timer.longest, timer.shortest)));
     }
 
     WalkFindings findings() {

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +78,8 @@ final class Leads implements WalkListener {
         return Optional.ofNullable(cheapest);
     }
 
-    long heapBytes() {
-        return all.stream().mapToLong(lead -> lead.record.heapBytes()).sum();
+    Stream<WalkRecord> records() {
+        return all.stream().map(lead -> lead.record);
     }
 
     @Override

@@ -105,8 +105,7 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
             series.forEach(walks -> walks.postSightings(board));
             series.forEach(walks -> walks.aim(board));
             paths.giveBack(paths.heldBytes());
-            paths.take(findings.heapBytes()
-                    + series.stream().mapToLong(GuidedWalks::heapBytesOfRecords).sum());
+            paths.take(GuidedWalks.heapBytesOfKeptWalks(series));
             if (findings.failureCount() > failures && spare >= round) {
                 spare -= round;
             } else {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
@@ -125,10 +126,8 @@ final class WalkFindings {
         return failedByKind.getOrDefault(kind, List.of());
     }
 
-    long heapBytes() {
-        return failed.stream()
-                .mapToLong(question -> failure(question).path().heapBytes())
-                .sum();
+    Stream<Failure> ownFailures() {
+        return failed.stream().map(this::failure);
     }
 
     /**

@@ -3,6 +3,7 @@ package org.reachline.walk;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * The leanings of one walk. A fault that needs one drive to be slow, another to be quick, and a tie to go one way is rare if
@@ -45,6 +46,14 @@ record WalkHabits(
 
     /** One walk in so many is late nearly everywhere. */
     private static final int SLOW_WALKS = 6;
+
+    /** Returns about what some habits take together. Each counts once. */
+    static long heapBytesOf(Stream<WalkHabits> habits) {
+        return habits.flatMap(own -> Stream.of(own.lateness, own.weights, own.neglect))
+                .distinct()
+                .mapToLong(array -> (long) array.length * Float.BYTES)
+                .sum();
+    }
 
     static WalkHabits draw(int count, SplittableRandom random) {
         float[] lateness = several(count, LATENESS, random);

@@ -73,10 +73,6 @@ final class WalkRecord {
         return !exists || (longest ? offered > time : offered < time);
     }
 
-    long heapBytes() {
-        return run == null ? 0 : run.path().heapBytes();
-    }
-
     /** Keeps the walk that has just ended, if it has set the record. */
     void keep(WalkState last, WalkHabits habits) {
         if (fresh) {

@@ -14,6 +14,7 @@ import org.reachline.semantics.step.WaitRange;
 public final class WalkState {
     private final WalkNets nets;
     private final WalkPath path = new WalkPath();
+    private final WalkPrefixes prefixes = new WalkPrefixes(path);
     private WalkNet net;
     private int[] marking;
     private long[] resetTimes;
@@ -82,14 +83,14 @@ public final class WalkState {
         return path.movesAfter(skipped);
     }
 
-    /** Returns a copy of the same moves, from whose end a {@link Walker} can go on. */
+    /** Returns the same moves, to which nobody may add, and from whose end a {@link Walker} can go on. */
     public WalkPath path() {
         return path(path.size());
     }
 
-    /** Returns a copy of the first of them. */
+    /** Does the same for the first of them. */
     WalkPath path(int moves) {
-        return path.first(moves);
+        return prefixes.first(moves);
     }
 
     /** Returns the state after the first moves of its path. */
@@ -144,6 +145,7 @@ public final class WalkState {
         now = 0;
         entryTime = 0;
         path.clear();
+        prefixes.forget();
         net = nets.get(nets.model().initial());
         declare(net, marking, resetTimes);
         for (int move = 0; move < moves; move++) {

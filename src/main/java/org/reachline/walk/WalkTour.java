@@ -2,9 +2,11 @@ package org.reachline.walk;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Switch;
 
@@ -66,6 +68,10 @@ public final class WalkTour {
 
     Optional<WalkPath> entryOf(int configuration) {
         return Optional.ofNullable(entries[configuration]);
+    }
+
+    Stream<WalkPath> entries() {
+        return Arrays.stream(entries).flatMap(Stream::ofNullable);
     }
 
     /** Takes over another tour's paths, where they are new or shorter. */
@@ -147,7 +153,7 @@ public final class WalkTour {
             if (!change.guard().holds(state.marking())) {
                 return false;
             }
-            WalkPath path = state.path();
+            WalkPath path = state.path().first(state.depth());
             path.addSwitch(0, switchIndex);
             entries[change.target()] = path;
             return true;

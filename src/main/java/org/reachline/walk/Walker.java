@@ -73,6 +73,9 @@ public final class Walker {
         listener.began(state);
         listener.arrived(state);
         for (int move = start.unwatched(); move < path.size(); move++) {
+            if (move % MOVES_PER_POLL == 0) {
+                Interruption.poll();
+            }
             if (path.switchOf(move) == WalkPath.NO_SWITCH) {
                 fire(path.waitOf(move), path.readStep(move, steps.transitions()));
             } else {

@@ -295,7 +295,10 @@ final class ModeCluster {
         return runs.kept.get(
                 source,
                 () -> infer(source),
-                face -> List.of(boundary, source.lemmas, face.stream().toList()));
+                face -> List.of(
+                        boundary,
+                        source.lemmas,
+                        face.stream().map(StationInterface::automaton).toList()));
     }
 
     private Optional<StationInterface> infer(Source source) {

@@ -60,18 +60,36 @@ public final class Boundaries {
      */
     public static Map<Integer, Boundary> among(StationLine line, BitSet slice, BitSet watched) {
         Boundaries finder = new Boundaries(line, slice);
+        int[] concerned = withThoseDrivenBy(slice, line).stream().toArray();
         for (int mode = 0; mode < line.modes().size(); mode++) {
             Interruption.poll();
             BitSet driving = new BitSet();
             for (Transition transition : line.mode(mode).net().transitions()) {
                 transition.triggers().forEach(drivers -> drivers.forEach(driving::set));
             }
-            for (Station station : line.stations()) {
-                finder.scan(mode, station.index(), driving);
+            for (int station : concerned) {
+                finder.scan(mode, station, driving);
             }
         }
         line.switches().forEach(change -> finder.observe(change.guard()));
         return finder.boundaries(watched);
+    }
+
+    /** No other station has a bearing on what those of the slice show. */
+    private static BitSet withThoseDrivenBy(BitSet slice, StationLine line) {
+        BitSet stations = (BitSet) slice.clone();
+        for (ModeOfLine mode : line.modes()) {
+            for (int index = 0; index < mode.stationOf().length; index++) {
+                for (List<Integer> drivers : mode.net().transitions().get(index).triggers()) {
+                    for (int driver : drivers) {
+                        if (slice.get(mode.stationOf()[driver])) {
+                            stations.set(mode.stationOf()[index]);
+                        }
+                    }
+                }
+            }
+        }
+        return stations;
     }
 
     private Map<Integer, Boundary> boundaries(BitSet watched) {

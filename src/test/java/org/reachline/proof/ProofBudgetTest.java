@@ -44,13 +44,13 @@ class ProofBudgetTest {
         HALTED("""
                 module Button { output event halt = push  place up = 1  anytime transition push : up -> up }
                 module Fan(size) { input event halt  place off = 1, running, blades = size
-                  anytime transition start : off -> running  transition stop : running -> off on halt }
+                  anytime transition start : off -> running  transition stop : running + size * blades -> off + size * blades on halt }
                 configuration Shop { instance button : Button  instance fan[k in 1..60] : Fan(k)
                   for k in 1..60 { connect button.halt -> fan[k].halt } }
                 """),
         FEW_ROBOTS("configuration Shop { " + PaintShop.robots(8) + """
                   property rests : AG EF all k in 1..8 : robot[k].home
-                  property moves : AG AF sum k in 1..8 : robot[k].out > 0 }
+                  property meets : AF all k in 1..8 : robot[k].out }
                 """),
         EQUAL_ROBOTS("""
                 configuration Shop { instance robot[1..16] : Robot(5000)

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.testing.KnownIssue;
 
 /** Kept graphs and exports of a line whose search begins with diagrams, and ends only by turning to zones. */
 final class GraphAfterTurnTest {
@@ -38,9 +37,6 @@ final class GraphAfterTurnTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "only a search that would choose zones itself looks for them",
-            failsWith = "the graph is missing")
     void aGraphOfForcedZonesIsKeptAlsoWhereTimersAreShort() throws IOException {
         String line = """
                 module Robot { place idle = 1, busy  transition go : idle[0, 9] -> busy  transition end : busy[10, 13] -> idle }
@@ -56,6 +52,10 @@ final class GraphAfterTurnTest {
         assertThat(later.path("states")).isEqualTo(kept.path("states"));
         assertThat(later.path("properties").findValue("value").asLong()).isEqualTo(13);
         assertThat(later.path("work").path("explored_states").asLong()).isZero();
+
+        Path file = folder.resolve("short.aut");
+        run("export", line, "-o", file).expect(0);
+        assertThat(Files.readAllLines(file).getFirst()).endsWith(" " + kept.path("states") + ")");
     }
 
     @Test

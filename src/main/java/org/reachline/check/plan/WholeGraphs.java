@@ -71,9 +71,8 @@ public final class WholeGraphs implements GraphShelf {
         if (ClockSetKind.suiting(nets) == ClockSetKind.ZONES) {
             return of(zonesOf(nets), dynamics).or(() -> of(OF_TASK, dynamics));
         }
-        // A search of diagrams may have turned to zones.
-        return of(OF_TASK, dynamics)
-                .or(() -> ClockSetKind.mayGainByZones(nets) ? of(zonesOf(nets), dynamics) : Optional.empty());
+        // A search of diagrams may have turned to zones, or the user has chosen those.
+        return of(OF_TASK, dynamics).or(() -> of(zonesOf(nets), dynamics));
     }
 
     /** Zones are spelled in terms of their scan cycle's period. */

@@ -1,5 +1,7 @@
 package org.reachline.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 /**
  * What a job has taken since it was first given to a node. A task that jobs share is charged to the first of them that still waits for it.
  *
@@ -8,7 +10,8 @@ package org.reachline.cluster;
  * @param savedCpuMillis what it had taken to compute all that the job has reused; 0 until it has ended
  * @param waitingMillis for how long it needed tasks of which none had a core
  * @param workingMillis for how long one of its tasks ran
- * @param restarts how often a fault has ended its driver, or an attempt at one of its tasks
+ * @param restarts how often its driver, or an attempt at one of its tasks, has had to start again
+ * @param memoryRestarts how many of those were for lack of memory. The others were after faults.
  * @param longestTask the subject of the task that it has awaited longest once that had begun, or empty
  */
 public record JobCost(
@@ -18,26 +21,42 @@ public record JobCost(
         long waitingMillis,
         long workingMillis,
         int restarts,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int memoryRestarts,
         String longestTask,
         long longestTaskMillis) {
     public static JobCost startedAt(long startedMillis) {
-        return new JobCost(startedMillis, 0, 0, 0, 0, 0, "", 0);
+        return new JobCost(startedMillis, 0, 0, 0, 0, 0, 0, "", 0);
     }
 
     public JobCost plus(long moreCpuMillis, long savedMillis) {
-        return plus(moreCpuMillis, savedMillis, 0, 0, 0);
+        return plus(moreCpuMillis, savedMillis, 0, 0, 0, 0);
     }
 
     public JobCost afterWaiting(long millis) {
-        return plus(0, 0, millis, 0, 0);
+        return plus(0, 0, millis, 0, 0, 0);
     }
 
     public JobCost afterWorking(long millis) {
-        return plus(0, 0, 0, millis, 0);
+        return plus(0, 0, 0, millis, 0, 0);
     }
 
-    public JobCost afterRestart() {
-        return plus(0, 0, 0, 0, 1);
+    public JobCost afterRestart(boolean forMemory) {
+        return plus(0, 0, 0, 0, 1, forMemory ? 1 : 0);
+    }
+
+    /** Joins two copies of one job's cost, each of which may be behind in some figures. */
+    public JobCost orMore(JobCost other) {
+        JobCost longer = other.longestTaskMillis > longestTaskMillis ? other : this;
+        return new JobCost(
+                Math.min(startedMillis, other.startedMillis),
+                Math.max(cpuMillis, other.cpuMillis),
+                Math.max(savedCpuMillis, other.savedCpuMillis),
+                Math.max(waitingMillis, other.waitingMillis),
+                Math.max(workingMillis, other.workingMillis),
+                Math.max(restarts, other.restarts),
+                Math.max(memoryRestarts, other.memoryRestarts),
+                longer.longestTask,
+                longer.longestTaskMillis);
     }
 
     /** Takes a task that began this long ago for the longest, if it is. It may have begun for another job, before this one awaited it. */
@@ -52,11 +71,12 @@ public record JobCost(
                         waitingMillis,
                         workingMillis,
                         restarts,
+                        memoryRestarts,
                         subject,
                         awaitedMillis);
     }
 
-    private JobCost plus(long cpu, long saved, long waiting, long working, int moreRestarts) {
+    private JobCost plus(long cpu, long saved, long waiting, long working, int moreRestarts, int forMemory) {
         return new JobCost(
                 startedMillis,
                 cpuMillis + cpu,
@@ -64,6 +84,7 @@ public record JobCost(
                 waitingMillis + waiting,
                 workingMillis + working,
                 restarts + moreRestarts,
+                memoryRestarts + forMemory,
                 longestTask,
                 longestTaskMillis);
     }

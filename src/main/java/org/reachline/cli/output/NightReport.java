@@ -18,6 +18,7 @@ import org.reachline.cluster.OwnerNames;
  * @param unmeasured how many have no known cost, since they never started or a release before 0.7.0 ended them
  * @param seconds from the first submission to the last ending, or until now
  * @param medianSeconds from a job's submission to its ending
+ * @param memoryRestarts those of the {@code restarts} that were for lack of memory
  * @param criticalPath null if no job has a known cost
  */
 public record NightReport(
@@ -30,13 +31,14 @@ public record NightReport(
         double cpuSeconds,
         double savedCpuSeconds,
         int restarts,
+        int memoryRestarts,
         @Nullable CriticalPath criticalPath,
         List<Share> owners,
         List<Share> lines,
         List<Share> costliestJobs) {
     /** That of a cluster without jobs. */
     public static final NightReport NONE =
-            new NightReport(0, 0, 0, 0, 0, 0, 0, 0, 0, null, List.of(), List.of(), List.of());
+            new NightReport(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, List.of(), List.of(), List.of());
 
     private static final int COSTLIEST_JOBS = 10;
 
@@ -46,7 +48,7 @@ public record NightReport(
     /**
      * Where the time of the job that ended last went. The five times before {@code longestTask} add up to the night's.
      *
-     * @param drivingSeconds the rest, in which its model was read, its answers were joined, or it had lost its driver
+     * @param drivingSeconds the rest, in which its model was read, its answers were joined, or it had lost its driver or the leader
      */
     public record CriticalPath(
             String job,
@@ -84,6 +86,7 @@ public record NightReport(
                 all.cpuSeconds(),
                 all.savedCpuSeconds(),
                 measured.stream().mapToInt(job -> costOf(job).restarts()).sum(),
+                measured.stream().mapToInt(job -> costOf(job).memoryRestarts()).sum(),
                 measured.stream()
                         .max(Comparator.comparingLong(end)
                                 .thenComparingLong(job -> costOf(job).longestTaskMillis()))

@@ -29,11 +29,14 @@ public final class NightText {
         if (night.unmeasured() > 0) {
             lines.add("No cost is known of %s.".formatted(Wording.count(night.unmeasured(), "job")));
         }
-        lines.add("Processor time: %s. Reuse saved %s. Faults cost %s."
+        lines.add("Processor time: %s. Reuse saved %s. Faults cost %s%s."
                 .formatted(
                         time(night.cpuSeconds()),
                         time(night.savedCpuSeconds()),
-                        Wording.count(night.restarts(), "restart")));
+                        Wording.count(night.restarts() - night.memoryRestarts(), "restart"),
+                        night.memoryRestarts() == 0
+                                ? ""
+                                : ", and lack of memory " + Wording.number(night.memoryRestarts())));
         Optional.ofNullable(night.criticalPath()).ifPresent(path -> lines.addAll(path(path)));
         lines.addAll(shares("Owner", night.owners(), night));
         lines.addAll(shares("Line", night.lines(), night));
@@ -53,7 +56,8 @@ public final class NightText {
                                 ? ""
                                 : "; the longest was %s, with %s"
                                         .formatted(path.longestTask(), time(path.longestTaskSeconds()))));
-        table.add(time(path.drivingSeconds()), "on reading its model and joining its answers");
+        table.add(
+                time(path.drivingSeconds()), "on reading its model, joining its answers, or waiting for a new leader");
         String heading = "Critical path: the last job is %s, %s of %s, with %s of processor time and %s."
                 .formatted(
                         path.job(),

@@ -396,7 +396,7 @@ final class Attempts {
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
         if (again) {
-            attempt.run.task.waiters.forEach(job -> job.account.noteRestart());
+            attempt.run.task.waiters.forEach(job -> job.account.noteRestart(true));
         } else {
             endRun(attempt, ending);
         }
@@ -405,7 +405,7 @@ final class Attempts {
     private void fail(Attempt attempt, FailureBudget.Failure kind, String cause, TaskEnding ending) {
         LOG.warn("{} failed: {}", ActivityLog.nameOf(attempt), cause);
         meters.counter("reachline.attempts.failed", "cause", kind.label()).increment();
-        attempt.run.task.waiters.forEach(job -> job.account.noteRestart());
+        attempt.run.task.waiters.forEach(job -> job.account.noteRestart(false));
         if (attempt.run.retries.fail(
                 kind, attempt.cores(), fleet.local ? 0 : fleet.quietMillis(), environment.nowMillis())) {
             if (!attempt.suspended() && !attempt.guest) {

@@ -257,7 +257,11 @@ final class Drivers {
 
     private void drive(ScheduledJob job, JobSpec spec, WorkerHost host) {
         job.wasDrivenOverdue |= isOverdue(job);
+        boolean lostWithItsLeader = job.drives == 0 && spentMillis(job) > 0;
         assign(job, host, numbering.next());
+        if (lostWithItsLeader) {
+            job.account.noteRestart(false);
+        }
         JobRecord record = job.entry.job();
         undeliveredBytes += spec.size();
         job.fileBytes = spec.size() + spec.sources().plainBytes();
@@ -332,7 +336,7 @@ final class Drivers {
     void fail(ScheduledJob job, String cause, @Nullable JobEnding soFar) {
         WorkerHost host = requireNonNull(job.driver);
         LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
-        job.account.noteRestart();
+        job.account.noteRestart(Failures.isFullHeap(cause));
         if (failures.computeIfAbsent(job, _ -> new DriverFailures())
                 .add(
                         job,
@@ -352,7 +356,7 @@ final class Drivers {
     void lose(WorkerHost host, NodeLoss loss) {
         for (ScheduledJob job : List.copyOf(host.driven).reversed()) {
             unassign(job, host);
-            job.account.noteRestart();
+            job.account.noteRestart(false);
             boolean waited =
                     !job.awaited.isEmpty() && !job.hasNews && loss.atMillis() - job.activeAtMillis > IDLE_MILLIS;
             job.suspicion.blame(loss, loss.atMillis() - job.drivenAtMillis, !waited || loss.failed());
@@ -462,8 +466,8 @@ final class Drivers {
         endWait(job);
         job.owner.drivenJobs++;
         if (job.drives == 0) {
-            job.account =
-                    new JobAccount(notes.cost(job.id()).orElseGet(() -> JobCost.startedAt(environment.wallMillis())));
+            job.account = new JobAccount(notes.cost(job.id())
+                    .orElseGet(() -> JobCost.startedAt(environment.wallMillis() - spentMillis(job))));
         }
         job.driveOn(host, number, environment.nowMillis());
         host.driven.add(job);

@@ -5,7 +5,7 @@ import org.reachline.cluster.JobCost;
 /**
  * What a job has cost, and for how long it has got no further. Nothing is decided by it.
  *
- * <p>The job's driver keeps a copy of the cost, so most of that outlasts the loss of either the leader or the driver.
+ * <p>The job's driver and the catalog keep copies of the cost, so most of that outlasts the loss of the leader or the driver.
  */
 final class JobAccount {
     /** A repair or the reading of a model may take a good part of this. */
@@ -63,8 +63,12 @@ final class JobAccount {
         cost = cost.withTask(subject, ageMillis);
     }
 
-    void noteRestart() {
-        cost = cost.afterRestart();
+    void recall(JobCost earlier) {
+        cost = cost.orMore(earlier);
+    }
+
+    void noteRestart(boolean forMemory) {
+        cost = cost.afterRestart(forMemory);
         setBack = true;
     }
 

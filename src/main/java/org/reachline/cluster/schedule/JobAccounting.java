@@ -58,7 +58,7 @@ final class JobAccounting {
             }
         }
         working.stream().filter(ScheduledJob::driverLacksCost).forEach(ScheduledJob::tellCost);
-        working.forEach(drivers::keepCost);
+        drivers.all().stream().filter(job -> job.drives > 0).forEach(drivers::keepCost);
     }
 
     JobActivity activityOf(ScheduledJob job, long nowMillis) {

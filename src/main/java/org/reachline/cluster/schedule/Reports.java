@@ -146,7 +146,7 @@ final class Reports {
                         .ifPresent(task -> task.sighted(task.runs().getFirst(), recall.sightings()));
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
-            case Report.RecallCost recall -> job.recall(recall.cost());
+            case Report.RecallCost recall -> job.account.recall(recall.cost());
             case Report.VerdictsKnown known -> showOnceDurable(job, known);
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause(), failed.soFar());
             case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());

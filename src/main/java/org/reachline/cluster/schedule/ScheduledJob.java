@@ -41,7 +41,7 @@ final class ScheduledJob {
 
     private static final int TOLD_PER_UNTOLD = 20;
 
-    /** The catalog lacks at most this much of it, or a tenth of what it has. */
+    /** The catalog lacks no restart, and at most this much of its processor time and waiting together, or a tenth of what it has. */
     private static final long LEAST_KEPT_MILLIS = 30_000;
 
     private static final int KEPT_PER_UNKEPT = 10;
@@ -101,7 +101,8 @@ final class ScheduledJob {
     private final Set<String> asked = new HashSet<>();
 
     private long toldCpuMillis;
-    private long keptCpuMillis;
+    private long keptMillis;
+    private int keptRestarts;
     private long askedAtMillis;
     private long driverNumber;
 
@@ -193,17 +194,13 @@ final class ScheduledJob {
     /** Has its cost outlast the loss of its driver together with the leader. */
     void keepCostIfDue(JobNotes notes) {
         JobCost cost = account.cost();
-        if (cost.cpuMillis() - keptCpuMillis > Math.max(LEAST_KEPT_MILLIS, keptCpuMillis / KEPT_PER_UNKEPT)) {
-            keptCpuMillis = cost.cpuMillis();
+        long spentMillis = cost.cpuMillis() + cost.waitingMillis();
+        if (cost.restarts() > keptRestarts
+                || spentMillis - keptMillis > Math.max(LEAST_KEPT_MILLIS, keptMillis / KEPT_PER_UNKEPT)) {
+            keptMillis = spentMillis;
+            keptRestarts = cost.restarts();
             notes.keepCost(id(), cost);
-        }
-    }
-
-    /** Takes what an earlier leader had counted, unless this one has counted for longer. */
-    void recall(JobCost earlier) {
-        if (earlier.startedMillis() < account.cost().startedMillis()
-                || earlier.cpuMillis() > account.cost().cpuMillis()) {
-            account = new JobAccount(earlier);
+            tellCost();
         }
     }
 

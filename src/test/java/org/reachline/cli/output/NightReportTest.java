@@ -11,7 +11,7 @@ import org.reachline.cluster.JobSummary;
 import org.reachline.model.task.Progress;
 
 class NightReportTest {
-    private static final JobCost CHEAP = new JobCost(1_000, 2_000, 30_000, 0, 2_000, 0, "configuration A", 2_000);
+    private static final JobCost CHEAP = new JobCost(1_000, 2_000, 30_000, 0, 2_000, 0, 0, "configuration A", 2_000);
 
     private final NightReport night = NightReport.of(
             List.of(
@@ -23,7 +23,7 @@ class NightReportTest {
                             "ada",
                             2_000,
                             100_000,
-                            new JobCost(5_000, 600_000, 0, 10_000, 80_000, 2, "configuration Hot", 70_000),
+                            new JobCost(5_000, 600_000, 0, 10_000, 80_000, 2, 1, "configuration Hot", 70_000),
                             "A",
                             "Hot")),
             200_000);
@@ -50,7 +50,7 @@ class NightReportTest {
     void theTextSaysWhatReuseSavedAndWhatIsNotKnown() {
         assertThat(NightText.of(night))
                 .contains(
-                        "Processor time: 10 min 4 s. Reuse saved 1 min 0 s. Faults cost 2 restarts.",
+                        "Processor time: 10 min 4 s. Reuse saved 1 min 0 s. Faults cost 1 restart, and lack of memory 1.",
                         "No cost is known of 1 job.")
                 .contains("the longest was configuration Hot, with 1 min 10 s");
     }

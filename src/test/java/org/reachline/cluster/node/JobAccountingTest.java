@@ -114,6 +114,41 @@ class JobAccountingTest {
     }
 
     @Test
+    void restartsAndWaitingOutlastTheLeader() {
+        cluster.nodes.subList(0, 3).forEach(SimulatedNode::drain);
+        cluster.time.pass(1_000);
+        IntStream.range(0, 3).forEach(id -> submit(SimulatedTask.composition(id, 900)));
+        cluster.time.pass(5_000);
+        cluster.nodes.getLast().kill();
+        cluster.addNode(1);
+        cluster.time.pass(100_000);
+        List<JobCost> before = jobs().stream().map(JobSummary::cost).toList();
+        assertThat(before).anyMatch(cost -> cost.restarts() > 0).anyMatch(cost -> cost.waitingMillis() > 90_000);
+
+        cluster.node(cluster.catalog.leader()).kill();
+        cluster.time.pass(10_000);
+
+        assertThat(jobs()).zipSatisfy(before, (job, earlier) -> {
+            assertThat(job.cost().restarts()).isGreaterThanOrEqualTo(earlier.restarts());
+            assertThat(job.cost().waitingMillis()).isGreaterThan(earlier.waitingMillis() - 30_000);
+        });
+    }
+
+    @Test
+    void aYoungJobThatIsLostWithTheLeaderKeepsItsStartAndCountsARestart() {
+        submit(SimulatedTask.composition(0, 500));
+        cluster.time.pass(10_000);
+        JobCost before = job().cost();
+
+        cluster.nodes.forEach(SimulatedNode::crash);
+        cluster.nodes.forEach(SimulatedNode::restart);
+        cluster.time.pass(20_000);
+
+        assertThat(job().cost().startedMillis()).isLessThan(before.startedMillis() + 10_000);
+        assertThat(job().cost().restarts()).isOne();
+    }
+
+    @Test
     void theEndOfLikeJobsIsForecastByTheirPace() {
         assertThat(backlog().secondsLeft()).isNull();
         IntStream.range(0, 200).forEach(id -> submit(SimulatedTask.composition(id, 10)));

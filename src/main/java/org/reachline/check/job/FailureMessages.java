@@ -72,7 +72,7 @@ record FailureMessages(
                     + loopOfSwitchesInNoTime().or(() -> advice(awaited)).orElseGet(() -> causes(awaited));
         }
         if (!measured) {
-            return "the response can miss its time, which is "
+            return "the response can break its limit: it must take "
                     + Joiner.on(" and ")
                             .skipNulls()
                             .join(

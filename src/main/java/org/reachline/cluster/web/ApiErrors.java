@@ -47,7 +47,7 @@ final class ApiErrors {
     }
 
     /** Answers the requests that Jetty refuses itself, such as one with a malformed path. */
-    static ErrorHandler beforeRoutes() {
+    static ErrorHandler beforeRoutes(CredentialFilter filter) {
         return new ErrorHandler() {
             @Override
             public boolean errorPageForMethod(String method) {
@@ -58,12 +58,16 @@ final class ApiErrors {
             protected void generateResponse(
                     Request request, Response response, int code, String message, Throwable cause, Callback callback) {
                 response.getHeaders().put(HttpHeader.CONTENT_TYPE, Replies.JSON);
-                response.write(true, ByteBuffer.wrap(Replies.line(new Replies.Problem(message))), callback);
+                response.write(
+                        true,
+                        ByteBuffer.wrap(
+                                Replies.line(new Replies.Problem(filter.hiddenInRefusal(String.valueOf(message))))),
+                        callback);
             }
         };
     }
 
-    static void reply(Exception failure, Context context) {
+    static void reply(Exception failure, Context context, CredentialFilter filter) {
         Throwable cause = Completions.unwrap(failure);
         if (cause instanceof OutOfMemoryError) {
             LOG.warn("A request found too little heap");
@@ -88,7 +92,7 @@ final class ApiErrors {
                 ? INTERNAL
                 : cause instanceof IOException
                         ? "the request did not arrive whole"
-                        : String.valueOf(cause.getMessage());
+                        : filter.hiddenInRefusal(String.valueOf(cause.getMessage()));
         if (context.path().equals("/")
                 && String.valueOf(context.header("Accept")).contains("text/html")) {
             String advice = status == HttpStatus.UNAUTHORIZED

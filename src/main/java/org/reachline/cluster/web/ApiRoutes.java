@@ -80,8 +80,8 @@ final class ApiRoutes {
         get(routes, ALIVE, List.of(), (context, _) -> context.status(HttpStatus.NO_CONTENT));
         get(routes, "/metrics", List.of(), this::metrics);
         new BulkRoutes(filter, uploads, rooms).addTo(routes);
-        routes.exception(HttpResponseException.class, ApiErrors::reply);
-        routes.exception(Exception.class, ApiErrors::reply);
+        routes.exception(HttpResponseException.class, (failure, context) -> ApiErrors.reply(failure, context, filter));
+        routes.exception(Exception.class, (failure, context) -> ApiErrors.reply(failure, context, filter));
     }
 
     /** Without a route of its own, Javalin answers every HEAD with 200. */

@@ -98,7 +98,8 @@ public final class ApiServer implements AutoCloseable {
             // This only holds new connections back until others have made way.
             config.jetty.modifyServer(
                     jetty -> jetty.addBean(new NetworkConnectionLimit(maxConnections + ACCEPT_QUEUE, jetty)));
-            config.jetty.modifyServer(jetty -> jetty.setErrorHandler(ApiErrors.beforeRoutes()));
+            config.jetty.modifyServer(
+                    jetty -> jetty.setErrorHandler(ApiErrors.beforeRoutes(new CredentialFilter(credentials))));
             config.routes.before(new Gate(credentials, jobs, connections, InetAddress::isLoopbackAddress));
             new ApiRoutes(credentials).addTo(config.routes);
             new GraphRoutes(graphs, new CredentialFilter(credentials)).addTo(config.routes);

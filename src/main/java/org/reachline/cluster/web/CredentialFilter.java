@@ -33,6 +33,8 @@ final class CredentialFilter {
             "it holds a cluster's secret or a token, and every user of a cluster can read its models";
     private static final byte[] WITHHELD = ("! This file is withheld: " + CAUSE + ".\n").getBytes(UTF_8);
     private static final Pattern TOKENS_START = Pattern.compile("token\\.[\\w-]++\\.\\p{XDigit}{32,64}");
+    private static final Pattern CREDENTIALS_START = Pattern.compile(
+            "(?:" + Pattern.quote(Credentials.SECRET_PREFIX) + "|token\\.[\\w-]{1,999}+\\.)\\p{XDigit}{8,}+");
 
     /** A secret that was chosen by hand, and is shorter, may be any model's word. */
     private static final int SHORTEST_SOUGHT = 16;
@@ -113,6 +115,13 @@ final class CredentialFilter {
     /** For a name that stands for nothing, or its error. There even a short secret is no model's word. */
     String hiddenInName(String text) {
         return masked(CredentialForms.hiddenIn(text.replace(secret, CredentialForms.HIDDEN)));
+    }
+
+    /** For the cause of a refusal, which may quote any part of a request. It goes by form, so that it confirms no guess at the start of the secret. */
+    String hiddenInRefusal(String text) {
+        return CredentialForms.hiddenIn(CREDENTIALS_START
+                .matcher(secret.length() < SHORTEST_SOUGHT ? text : text.replace(secret, CredentialForms.HIDDEN))
+                .replaceAll(CredentialForms.HIDDEN));
     }
 
     private Questions masked(Questions asked) {

@@ -77,6 +77,6 @@ public record JobOptions(
                 .filter(method -> method.name().equalsIgnoreCase(word))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
-                        "the method must be auto, compose, explore, words, zones or diagrams, not " + word));
+                        "the method must be auto, compose, explore, words, zones or diagrams"));
     }
 }

@@ -25,13 +25,13 @@ public record ExactLoop(String place, long period) {
                 .min(Comparator.comparingLong(ExactLoop::period));
     }
 
-    /** Returns what a user can do about a model whose count has met a limit, if a loop that is short beside its timers is the likely cause. */
+    /** Returns what a user can try on a model whose count has met a limit, if it has an exact loop beside long timers. That is one possible cause. */
     public static Optional<String> adviceFor(Model model) {
         Nets nets = new Nets(Task.of(model));
         return shortestOf(nets)
                 .filter(_ -> ClockSetKind.hasLongTimers(nets))
                 .map(loop ->
-                        "%s repeats after exactly %s, which is costly beside long timers: give it a tolerance, or write anytime"
+                        "%s repeats after exactly %s. Such a loop can be costly beside long timers, but this one's share was not measured: to find out, give it a tolerance, or write anytime"
                                 .formatted(loop.place(), model.time(loop.period())));
     }
 

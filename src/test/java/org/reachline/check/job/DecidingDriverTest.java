@@ -299,7 +299,7 @@ class DecidingDriverTest {
 
         assertThat(ExitCode.of(result)).isEqualTo(ExitCode.FOUND);
         assertThat(result.failedProperties()).singleElement().satisfies(failure -> {
-            assertThat(failure.message()).isEqualTo("the response can miss its time, which is at most 55");
+            assertThat(failure.message()).isEqualTo("the response can break its limit: it must take at most 55");
             assertThat(requireNonNull(failure.counterexample()).trace()).hasSize(2);
         });
         assertThat(result.undecidedNames()).contains("Day.press.single", "deadlock in Day");

@@ -313,6 +313,30 @@ class ApiServerTest {
                 .hasMessageContaining("127.0.0.1:" + server.port());
     }
 
+    @Test
+    void noRefusalQuotesACredential() throws Exception {
+        String secret = CREDENTIALS.secret();
+        for (String word : List.of(
+                secret,
+                secret.substring(0, 40),
+                Token.generate("ada", CREDENTIALS).text())) {
+            String telling = word.substring(word.lastIndexOf('.') + 1).substring(0, 16);
+            List<HttpResponse<String>> replies = new ArrayList<>();
+            for (String field :
+                    List.of("\"options\": {\"method\": \"%s\"}", "\"options\": {\"spread\": \"%s\"}", "\"%s\": 1")) {
+                replies.add(submit(BodyPublishers.ofString("{" + SOURCES + ", " + field.formatted(word) + "}")));
+            }
+            for (String path : List.of("jobs?status=", "jobs?since=", "jobs?limit=", "jobs?", "jobs/", "")) {
+                replies.add(get("/api/v1/" + path + word));
+            }
+
+            assertThat(replies).allSatisfy(reply -> {
+                assertThat(reply.statusCode()).isIn(400, 404);
+                assertThat(reply.body()).doesNotContain(telling);
+            });
+        }
+    }
+
     private HttpResponse<String> submit(HttpRequest.BodyPublisher body) throws Exception {
         return send(request("/api/v1/jobs").header("Authorization", BEARER).POST(body));
     }

@@ -66,13 +66,14 @@ class ClockSetKindTest {
     }
 
     @Test
-    void onlyAnExactLoopBesideLongTimersIsBlamed() {
+    void onlyAnExactLoopBesideLongTimersIsNamedAsAPossibleCause() {
         String blinking = "transition a : lit[100, inf] -> dark  transition b : dark[8, 8] -> lit";
 
         assertThat(ExactLoop.adviceFor(line("1200, 1500", blinking)))
                 .get()
                 .asString()
-                .startsWith("cell.lit repeats after exactly 108,");
+                .startsWith("cell.lit repeats after exactly 108.")
+                .contains("was not measured");
         assertThat(ExactLoop.adviceFor(line("12, 15", blinking))).isEmpty();
         assertThat(ExactLoop.adviceFor(line("1200, 1500", blinking.replace("8, 8", "8, 9"))))
                 .isEmpty();

@@ -54,7 +54,7 @@ final class EventReceivers {
                                     receiver.path(),
                                     signals.drivers(instance, new Reference(List.of(name))),
                                     List.copyOf(reactions),
-                                    name.location())));
+                                    instance.locate(name))));
                 }
             }
         });

@@ -47,10 +47,8 @@ final class Flattener {
         }
         for (Member.Invariant invariant : scope.block.invariants.values()) {
             Formula formula = new Formulas(scope, signals::output).flatten(invariant.formula());
-            invariants.add(new Invariant(
-                    scope.prefix + invariant.name().text(),
-                    formula,
-                    invariant.name().location()));
+            invariants.add(
+                    new Invariant(scope.prefix + invariant.name().text(), formula, scope.locate(invariant.name())));
         }
     }
 
@@ -65,7 +63,7 @@ final class Flattener {
                 transform(declared.triggers(), name -> signals.drivers(scope, new Reference(List.of(name)))),
                 declared.needsAllTriggers(),
                 declared.anytime(),
-                declared.name().location());
+                scope.locate(declared.name()));
     }
 
     private static Transition.Take take(InstanceScope scope, Member.Arc arc) {

@@ -6,7 +6,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.expansion.StandardLibrary;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Operand;
@@ -140,5 +142,10 @@ final class InstanceScope {
 
     int transition(Name transition) {
         return firstTransition + block.transitions.indexOf(transition);
+    }
+
+    /** Returns where a finding on one of its members points. The user has no file of the standard library, so there it is the instance. */
+    Location locate(Name member) {
+        return (StandardLibrary.declares(member) ? name : member).location();
     }
 }

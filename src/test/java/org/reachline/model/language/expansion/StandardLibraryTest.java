@@ -12,6 +12,8 @@ import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.Configuration;
+import org.reachline.model.Invariant;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.testing.Models;
 
@@ -79,6 +81,25 @@ final class StandardLibraryTest {
         assertThat(Findings.of(check("Conveyor(3, 2, 2)", "put", "")))
                 .map(Finding::rule)
                 .contains("no_event_lost");
+    }
+
+    @Test
+    void whatIsFoundInItsModulesPointsAtTheUsersInstance() {
+        Configuration net = Models.parse("""
+                import standard
+                configuration C {
+                  instance dog : Watchdog(5) }
+                """).configurations().getFirst();
+        assertThat(net.invariants())
+                .singleElement()
+                .extracting(Invariant::location)
+                .hasToString("main.tnces:3:12");
+        assertThat(net.transitions())
+                .allMatch(step -> step.location().toString().equals("main.tnces:3:12"));
+
+        assertThat(((Result.Complete) check("Conveyor(3, 2, 2)", "put", "")).failedProperties())
+                .isNotEmpty()
+                .allMatch(failure -> String.valueOf(failure.location()).startsWith("main.tnces:4:"));
     }
 
     @Test

@@ -20,7 +20,7 @@ import org.reachline.model.task.Progress;
 import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.semantics.warning.Warning;
 
-/** What a user gets back for one model. Jackson reads and writes it in the documented JSON form. Its only map is {@code constants}, so that it can be turned from CBOR into JSON without being decoded. */
+/** What a user gets back for one model. Jackson reads and writes it in the documented JSON form. Its only maps are {@code constants} and {@code times}, so that it can be turned from CBOR into JSON without being decoded. */
 @JsonTypeInfo(
         use = JsonTypeInfo.Id.NAME,
         include = JsonTypeInfo.As.EXISTING_PROPERTY,
@@ -37,7 +37,7 @@ import org.reachline.semantics.warning.Warning;
             value = Result.Unanswered.class,
             names = {"invalid", "refused", "failed", "cancelled"})
 })
-@JsonPropertyOrder({"model", "job", "status", "constants"})
+@JsonPropertyOrder({"model", "job", "status", "constants", "times"})
 public sealed interface Result {
     String model();
 
@@ -51,23 +51,26 @@ public sealed interface Result {
         return null;
     }
 
-    /** Returns the values that were set for the model's constants, by name. */
-    default Map<String, Integer> constants() {
-        return Map.of();
+    /** See {@link ConstantSettings}. */
+    Map<String, Integer> constants();
+
+    Map<String, String> times();
+
+    default ConstantSettings settings() {
+        return new ConstantSettings(constants(), times());
     }
 
-    default Result withConstants(Map<String, Integer> values) {
+    default Result withSettings(ConstantSettings values) {
         return labelled(UnaryOperator.identity(), against(), values);
     }
 
     /** Leaves a result that has no {@link JobWork} as it is. */
     default Result withCost(long cpuMillis, long startedMillis) {
-        return labelled(work -> work.costing(cpuMillis, startedMillis), against(), constants());
+        return labelled(work -> work.costing(cpuMillis, startedMillis), against(), settings());
     }
 
-    /** Returns the same findings with other work, another comparison and other constants, as far as this kind of result has those. */
-    Result labelled(
-            UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values);
+    /** Returns the same findings with other work, another comparison and other settings, as far as this kind of result has those. */
+    Result labelled(UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, ConstantSettings values);
 
     /** A result that gives a verdict on each requirement, or lists it as undecided. */
     sealed interface Judged extends Result {
@@ -154,6 +157,7 @@ public sealed interface Result {
             RevisionComparison against,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> times,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             LeftOut leftOut)
@@ -161,6 +165,7 @@ public sealed interface Result {
 
         public Complete {
             constants = Objects.requireNonNullElse(constants, Map.of());
+            times = Objects.requireNonNullElse(times, Map.of());
             properties = Objects.requireNonNullElse(properties, List.of());
             unjudgedWarnings = Objects.requireNonNullElse(unjudgedWarnings, List.of());
             undecided = Objects.requireNonNullElse(undecided, List.of());
@@ -174,12 +179,12 @@ public sealed interface Result {
         @Override
         public Complete with(
                 List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
-            return copy(deadlock, configurations, judged, open, work, comparison, constants, leftOut);
+            return copy(deadlock, configurations, judged, open, work, comparison, settings(), leftOut);
         }
 
         @Override
         public Complete labelled(
-                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, ConstantSettings values) {
             return copy(
                     deadlock, configurations, properties, undecided, change.apply(work), comparison, values, leftOut);
         }
@@ -188,16 +193,16 @@ public sealed interface Result {
         public Complete leavingOut(LeftOut left) {
             List<ConfigurationResult> rows = judgedAmong(configurations, left);
             boolean stuck = rows.stream().anyMatch(ConfigurationResult::hasDeadlock);
-            return copy(stuck, rows, properties, undecided, work, against, constants, left);
+            return copy(stuck, rows, properties, undecided, work, against, settings(), left);
         }
 
         public Complete withConfigurations(List<ConfigurationResult> others) {
-            return copy(deadlock, others, properties, undecided, work, against, constants, leftOut);
+            return copy(deadlock, others, properties, undecided, work, against, settings(), leftOut);
         }
 
         /** Returns the same result, which says that the graph it was to keep is missing. */
         public Complete withoutGraph() {
-            return labelled(JobWork::withoutGraph, against, constants);
+            return labelled(JobWork::withoutGraph, against, settings());
         }
 
         private Complete copy(
@@ -207,7 +212,7 @@ public sealed interface Result {
                 List<Undecided> open,
                 JobWork spent,
                 @Nullable RevisionComparison comparison,
-                Map<String, Integer> values,
+                ConstantSettings values,
                 @Nullable LeftOut left) {
             return new Complete(
                     model,
@@ -222,7 +227,8 @@ public sealed interface Result {
                     unjudgedWarnings,
                     spent,
                     comparison,
-                    values,
+                    values.constants(),
+                    values.times(),
                     left);
         }
     }
@@ -253,6 +259,7 @@ public sealed interface Result {
             RevisionComparison against,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> times,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             LeftOut leftOut)
@@ -260,6 +267,7 @@ public sealed interface Result {
 
         public Decided {
             constants = Objects.requireNonNullElse(constants, Map.of());
+            times = Objects.requireNonNullElse(times, Map.of());
             undecided = Objects.requireNonNullElse(undecided, List.of());
         }
 
@@ -279,12 +287,12 @@ public sealed interface Result {
         @Override
         public Decided with(
                 List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
-            return copy(deadlock, configurations, judged, open, work, comparison, constants, leftOut);
+            return copy(deadlock, configurations, judged, open, work, comparison, settings(), leftOut);
         }
 
         @Override
         public Decided labelled(
-                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
+                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, ConstantSettings values) {
             return copy(
                     deadlock, configurations, properties, undecided, change.apply(work), comparison, values, leftOut);
         }
@@ -292,11 +300,11 @@ public sealed interface Result {
         @Override
         public Decided leavingOut(LeftOut left) {
             List<DecidedConfiguration> rows = judgedAmong(configurations, left);
-            return copy(anyDeadlock(rows), rows, properties, undecided, work, against, constants, left);
+            return copy(anyDeadlock(rows), rows, properties, undecided, work, against, settings(), left);
         }
 
         public Decided withConfigurations(List<DecidedConfiguration> others) {
-            return copy(deadlock, others, properties, undecided, work, against, constants, leftOut);
+            return copy(deadlock, others, properties, undecided, work, against, settings(), leftOut);
         }
 
         private Decided copy(
@@ -306,7 +314,7 @@ public sealed interface Result {
                 List<Undecided> open,
                 JobWork spent,
                 @Nullable RevisionComparison comparison,
-                Map<String, Integer> values,
+                ConstantSettings values,
                 @Nullable LeftOut left) {
             return new Decided(
                     model,
@@ -320,7 +328,8 @@ public sealed interface Result {
                     spent,
                     error,
                     comparison,
-                    values,
+                    values.constants(),
+                    values.times(),
                     left);
         }
     }
@@ -344,24 +353,34 @@ public sealed interface Result {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             RevisionComparison against,
 
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants)
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> times)
             implements Result {
         public Stopped {
             constants = Objects.requireNonNullElse(constants, Map.of());
+            times = Objects.requireNonNullElse(times, Map.of());
         }
 
         public Stopped(String model, String job, Counterexample counterexample, JobWork work) {
-            this(model, job, counterexample, null, work, null, Map.of());
+            this(model, job, counterexample, null, work, null, Map.of(), Map.of());
         }
 
         public Stopped showing(Counterexample found, @Nullable VerdictsSoFar shown) {
-            return new Stopped(model, job, found, shown, work, against, constants);
+            return new Stopped(model, job, found, shown, work, against, constants, times);
         }
 
         @Override
         public Stopped labelled(
-                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
-            return new Stopped(model, job, counterexample, verdicts, change.apply(work), comparison, values);
+                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, ConstantSettings values) {
+            return new Stopped(
+                    model,
+                    job,
+                    counterexample,
+                    verdicts,
+                    change.apply(work),
+                    comparison,
+                    values.constants(),
+                    values.times());
         }
 
         @Override
@@ -384,14 +403,16 @@ public sealed interface Result {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             String error,
 
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants)
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> times)
             implements Result {
         public Pending {
             constants = Objects.requireNonNullElse(constants, Map.of());
+            times = Objects.requireNonNullElse(times, Map.of());
         }
 
         public Pending(String model, String job, Status status, Progress progress, @Nullable String error) {
-            this(model, job, status, progress, error, Map.of());
+            this(model, job, status, progress, error, Map.of(), Map.of());
         }
 
         public Pending(String model, String job, Status status, Progress progress) {
@@ -400,8 +421,8 @@ public sealed interface Result {
 
         @Override
         public Pending labelled(
-                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
-            return new Pending(model, job, status, progress, error, values);
+                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, ConstantSettings values) {
+            return new Pending(model, job, status, progress, error, values.constants(), values.times());
         }
     }
 
@@ -424,14 +445,16 @@ public sealed interface Result {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             RevisionComparison against,
 
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants)
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> times)
             implements Result {
         public Unanswered(String model, String job, Status status, String error, List<Counterexample> counterexamples) {
-            this(model, job, status, error, counterexamples, null, null, Map.of());
+            this(model, job, status, error, counterexamples, null, null, Map.of(), Map.of());
         }
 
         public Unanswered {
             constants = Objects.requireNonNullElse(constants, Map.of());
+            times = Objects.requireNonNullElse(times, Map.of());
             counterexamples = Objects.requireNonNullElse(counterexamples, List.of());
         }
 
@@ -444,13 +467,22 @@ public sealed interface Result {
         }
 
         public Unanswered showing(List<Counterexample> found, @Nullable VerdictsSoFar shown) {
-            return new Unanswered(model, job, status, error, found, shown, against, constants);
+            return new Unanswered(model, job, status, error, found, shown, against, constants, times);
         }
 
         @Override
         public Unanswered labelled(
-                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, Map<String, Integer> values) {
-            return new Unanswered(model, job, status, error, counterexamples, verdicts, comparison, values);
+                UnaryOperator<JobWork> change, @Nullable RevisionComparison comparison, ConstantSettings values) {
+            return new Unanswered(
+                    model,
+                    job,
+                    status,
+                    error,
+                    counterexamples,
+                    verdicts,
+                    comparison,
+                    values.constants(),
+                    values.times());
         }
     }
 

@@ -184,6 +184,6 @@ public record RevisionComparison(
 
     /** Returns the same result with this comparison. */
     public Result addedTo(Result result) {
-        return result.labelled(UnaryOperator.identity(), this, result.constants());
+        return result.labelled(UnaryOperator.identity(), this, result.settings());
     }
 }

@@ -124,6 +124,30 @@ final class SetConstantsTest {
         }
     }
 
+    @Test
+    void theResultOfAJobShowsATimeAsItWasWrittenAndItsJsonAlsoInUnits(@TempDir Path home) throws Exception {
+        Path model = Files.writeString(
+                home.resolve("m.tnces"),
+                "unit 100ms  constant bakeTime = 30s  module M { place a = 1  transition t : a[bakeTime, inf] -> a } configuration C { instance m : M }");
+        String cluster = "--cluster=" + home.resolve("cluster/cluster.json");
+        try {
+            CommandRun.clusterUp(home, 1, ReservedPorts.take(2)).expect(0);
+            String job = CommandRun.of("submit", cluster, "--set=bakeTime=50s", "--against", model, model)
+                    .expect(0)
+                    .out()
+                    .strip();
+
+            assertThat(CommandRun.of("result", cluster, "--wait", job).expect(0).out())
+                    .contains("With bakeTime=50s");
+            assertThat(CommandRun.of("result", cluster, "--json", job).expect(0).out())
+                    .contains("\"constants\":{\"bakeTime\":500}", "\"times\":{\"bakeTime\":\"50s\"}");
+            assertThat(CommandRun.of("status", cluster).expect(0).out())
+                    .contains("--set bakeTime=50s --against " + model);
+        } finally {
+            CommandRun.reachline(home, "cluster", "down", "--data", "cluster").expect(0);
+        }
+    }
+
     private CommandRun run(String command, String... options) {
         Object[] start = {command, model, "--data=" + folder.resolve("data"), "--threads=1"};
         return CommandRun.of(ObjectArrays.concat(start, options, Object.class));

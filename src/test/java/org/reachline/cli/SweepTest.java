@@ -90,6 +90,21 @@ class SweepTest {
     }
 
     @Test
+    void timesAreNamedAsTheyWereWritten() throws IOException {
+        Path junit = folder.resolve("report.xml");
+        Path traces = folder.resolve("traces");
+        check("--only", "cycle", "--set", "STROKE=320ms,330ms", "--junit", junit, "--traces", traces)
+                .expect(1);
+
+        assertThat(junit).content().contains("press.tnces (STROKE=320ms)", "With STROKE=330ms");
+        assertThat(traces).isDirectoryContaining("glob:**STROKE-330ms.*");
+        assertThat(check("--only", "cycle", "--set", "STROKE=0.31s", "--set", "REST=3")
+                        .expect(0)
+                        .out())
+                .contains("With REST=3, STROKE=0.31s");
+    }
+
+    @Test
     void tracesAndSuitesAreNamedAfterTheirValues() throws IOException {
         Path junit = folder.resolve("report.xml");
         Path traces = folder.resolve("traces");

@@ -72,6 +72,7 @@ final class CompleteResult {
                 work,
                 null,
                 Map.of(),
+                Map.of(),
                 null);
     }
 

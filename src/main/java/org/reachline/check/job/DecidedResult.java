@@ -116,6 +116,7 @@ final class DecidedResult {
                 error,
                 null,
                 Map.of(),
+                Map.of(),
                 null);
     }
 

@@ -383,7 +383,7 @@ final class JobDriver implements Job {
             var _ = second.result.thenAccept(other -> step(() -> {
                 if (VerdictsFirst.decidesMore(other, own)) {
                     whole = second.whole;
-                    finish(other.labelled(work -> work.after(label.elapsed()), other.against(), other.constants()));
+                    finish(other.labelled(work -> work.after(label.elapsed()), other.against(), other.settings()));
                 } else {
                     finish(own);
                 }

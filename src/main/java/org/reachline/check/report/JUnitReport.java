@@ -183,7 +183,7 @@ public final class JUnitReport {
         return new JUnitReport(
                 new Suite(suite.name(), suite.seconds(), suite.cases(), output),
                 result.job(),
-                Wording.settings(result.constants()));
+                Wording.settings(result.settings().written()));
     }
 
     /** Returns the suite of a model of which a command has no result to show. */

@@ -52,15 +52,15 @@ public final class Json {
 
     /**
      * Writes a value that is at hand as {@link Cbor} as {@link #write} would, a token at a time, so that its size costs
-     * no memory. The value must hold no map but one named {@code constants}, since any other key is taken for the name of a field.
+     * no memory. The value must hold no maps but those named {@code constants} and {@code times}, since any other key is taken for the name of a field.
      */
     public static void transcode(InputStream cbor, OutputStream json) throws IOException {
         try (JsonParser from = Cbor.parser(cbor);
                 JsonGenerator to = generator(json)) {
             for (JsonToken token = from.nextToken(); token != null; token = from.nextToken()) {
                 if (token == JsonToken.FIELD_NAME) {
-                    boolean isKey = "constants"
-                            .equals(from.getParsingContext().getParent().getCurrentName());
+                    String holder = from.getParsingContext().getParent().getCurrentName();
+                    boolean isKey = "constants".equals(holder) || "times".equals(holder);
                     to.writeFieldName(isKey ? from.currentName() : NAMING.translate(from.currentName()));
                 } else {
                     to.copyCurrentEventExact(from);

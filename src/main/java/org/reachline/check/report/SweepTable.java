@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.reachline.check.ConstantSettings;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
@@ -41,7 +42,7 @@ public final class SweepTable {
                     verdictOn(result),
                     result instanceof Result.Complete complete ? Wording.number(complete.states()) : "-",
                     measures,
-                    VerdictText.conditions(result.withConstants(Map.of())));
+                    VerdictText.conditions(result.withSettings(ConstantSettings.NONE)));
         }
     }
 

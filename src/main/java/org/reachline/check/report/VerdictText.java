@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -143,8 +144,9 @@ public final class VerdictText {
     /** Returns the lines that say under which {@code --set} and {@code --only} a result holds. */
     static List<String> conditions(Result result) {
         List<String> lines = new ArrayList<>();
-        if (!result.constants().isEmpty()) {
-            lines.add("With " + Wording.settings(result.constants()));
+        Map<String, String> settings = result.settings().written();
+        if (!settings.isEmpty()) {
+            lines.add("With " + Wording.settings(settings));
         }
         LeftOut left = result instanceof Result.Judged judged ? judged.leftOut() : null;
         if (left != null) {

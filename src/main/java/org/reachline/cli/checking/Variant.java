@@ -3,9 +3,9 @@ package org.reachline.cli.checking;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.reachline.check.ConstantSettings;
 import org.reachline.check.Result;
 import org.reachline.check.report.Wording;
-import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 
 /** A model under one combination of the values of {@code --set}. Thread-safe. */
@@ -14,8 +14,8 @@ public final class Variant {
     private final Map<String, String> varied;
     private final Supplier<Sources> files;
 
-    /** All that are set, in the model's unit. They are known once it has been read. */
-    private volatile Map<String, Integer> constants = Map.of();
+    /** They are known once it has been read. */
+    private volatile ConstantSettings settings = ConstantSettings.NONE;
 
     Variant(Path model, Map<String, String> varied, Supplier<Sources> files) {
         this.model = model;
@@ -35,13 +35,13 @@ public final class Variant {
     /** Reads the model, with all that is asked of it. */
     public Sources read() {
         Sources sources = files.get();
-        constants = ModelReader.setConstants(sources);
+        settings = ConstantSettings.of(sources);
         return sources;
     }
 
-    /** Gives a result its constants, whatever has become of the check. */
+    /** Gives a result its settings, whatever has become of the check. */
     public Result label(Result result) {
-        return result.withConstants(constants);
+        return result.withSettings(settings);
     }
 
     @Override

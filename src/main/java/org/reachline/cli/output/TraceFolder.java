@@ -57,8 +57,8 @@ public final class TraceFolder {
 
     /** @param withConstants whether the names are to tell the result from those with other constants */
     static Traces tracesOf(Result result, boolean withConstants, Spool spool) {
-        String model =
-                withoutExtension(result.model()) + (withConstants ? " " + Wording.settings(result.constants()) : "");
+        String model = withoutExtension(result.model())
+                + (withConstants ? " " + Wording.settings(result.settings().written()) : "");
         List<Trace> all = new ArrayList<>();
         for (Counterexample found : Findings.counterexamples(result)) {
             if (found.traceLeftOut() == null) {

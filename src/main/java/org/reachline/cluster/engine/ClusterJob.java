@@ -2,7 +2,6 @@ package org.reachline.cluster.engine;
 
 import com.google.common.base.Suppliers;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -10,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.reachline.check.ConstantSettings;
 import org.reachline.check.Failures;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
@@ -44,7 +44,7 @@ final class ClusterJob {
     private final Supplier<CompletableFuture<Result>> oldResult = Suppliers.memoize(this::checkOld);
 
     /** Those that the job sets, once its sources are unpacked. */
-    private volatile Map<String, Integer> constants = Map.of();
+    private volatile ConstantSettings settings = ConstantSettings.NONE;
 
     ClusterJob(
             JobSpec spec,
@@ -60,14 +60,14 @@ final class ClusterJob {
                 runner.metering(whenOverdue.apply(ending::completeExceptionally)));
         sources = Suppliers.memoize(() -> {
             Sources unpacked = spec.unpack().sources();
-            constants = ModelReader.setConstants(unpacked);
+            settings = ConstantSettings.of(unpacked);
             return unpacked;
         });
     }
 
     Engine.Driver start(Duration age) {
         var _ = check(() -> read(sources.get()), age, spent, spec.options(), runner.verdictLog())
-                .thenApply(own -> own.withConstants(constants))
+                .thenApply(own -> own.withSettings(settings))
                 .thenCompose(this::compare)
                 .thenApply(runner::endingOf)
                 .thenApply(ending::complete)

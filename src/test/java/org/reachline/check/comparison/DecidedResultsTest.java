@@ -175,6 +175,7 @@ final class DecidedResultsTest extends WithGate {
                 null,
                 null,
                 Map.of(),
+                Map.of(),
                 null);
     }
 }

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.reachline.check.ConstantSettings;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
@@ -65,12 +66,13 @@ class JsonTest {
 
     @Test
     void theNamesOfConstantsKeepTheirSpellingWhenAStoredResultIsTranscoded() throws IOException {
-        Result result = Result.Unanswered.cancelled("line", "j1").withConstants(Map.of("maxLead", 7));
+        Result result = Result.Unanswered.cancelled("line", "j1")
+                .withSettings(new ConstantSettings(Map.of("maxLead", 7), Map.of("maxLead", "70ms")));
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         Json.transcode(new ByteArrayInputStream(Cbor.write(result)), json);
 
         assertThat(json.toString(UTF_8))
-                .contains("\"constants\":{\"maxLead\":7}")
+                .contains("\"constants\":{\"maxLead\":7}", "\"times\":{\"maxLead\":\"70ms\"}")
                 .isEqualTo(Json.write(result));
     }
 }

@@ -216,6 +216,7 @@ final class SimulatedEngine implements Engine {
                 work,
                 null,
                 Map.of(),
+                Map.of(),
                 null);
     }
 }

@@ -51,7 +51,10 @@ final class GraphAfterTurnTest {
                 .isFalse();
         assertThat(later.path("states")).isEqualTo(kept.path("states"));
         assertThat(later.path("properties").findValue("value").asLong()).isEqualTo(13);
-        assertThat(later.path("work").path("explored_states").asLong()).isZero();
+
+        JsonNode again = resultOf(run("check", line, "--json", "--keep-graph"));
+        assertThat(again.path("work").has("graph_missing")).isFalse();
+        assertThat(again.path("work").path("explored_states").asLong()).isZero();
 
         Path file = folder.resolve("short.aut");
         run("export", line, "-o", file).expect(0);

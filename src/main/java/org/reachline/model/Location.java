@@ -18,6 +18,9 @@ public record Location(
     /** For declarations that have no source, such as those of a canonical form. */
     public static final Location NONE = new Location("", 0, 0);
 
+    /** Stands for the file of the modules that {@code import standard} offers. */
+    public static final String STANDARD_LIBRARY = "<standard>";
+
     public Location(String file, int line, int column) {
         this(file, line, column, null);
     }

@@ -257,7 +257,7 @@ final class Drivers {
 
     private void drive(ScheduledJob job, JobSpec spec, WorkerHost host) {
         job.wasDrivenOverdue |= isOverdue(job);
-        boolean lostWithItsLeader = job.drives == 0 && spentMillis(job) > 0;
+        boolean lostWithItsLeader = job.drives == 0 && notes.cost(job.id()).isPresent();
         assign(job, host, numbering.next());
         if (lostWithItsLeader) {
             job.account.noteRestart(false);
@@ -466,8 +466,8 @@ final class Drivers {
         endWait(job);
         job.owner.drivenJobs++;
         if (job.drives == 0) {
-            job.account = new JobAccount(notes.cost(job.id())
-                    .orElseGet(() -> JobCost.startedAt(environment.wallMillis() - spentMillis(job))));
+            job.account =
+                    new JobAccount(notes.cost(job.id()).orElseGet(() -> JobCost.startedAt(environment.wallMillis())));
         }
         job.driveOn(host, number, environment.nowMillis());
         host.driven.add(job);

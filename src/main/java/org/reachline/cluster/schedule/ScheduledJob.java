@@ -46,6 +46,9 @@ final class ScheduledJob {
 
     private static final int KEPT_PER_UNKEPT = 10;
 
+    /** The first copy tells a later leader when it started. A shorter job is not worth that write. */
+    private static final long FIRST_KEPT_MILLIS = 5_000;
+
     final LedgerEntry entry;
     final JobOwner owner;
     final Set<AwaitedTask> awaited = new LinkedHashSet<>();
@@ -195,8 +198,9 @@ final class ScheduledJob {
     void keepCostIfDue(JobNotes notes) {
         JobCost cost = account.cost();
         long spentMillis = cost.cpuMillis() + cost.waitingMillis();
-        if (cost.restarts() > keptRestarts
-                || spentMillis - keptMillis > Math.max(LEAST_KEPT_MILLIS, keptMillis / KEPT_PER_UNKEPT)) {
+        long dueMillis =
+                keptMillis == 0 ? FIRST_KEPT_MILLIS : Math.max(LEAST_KEPT_MILLIS, keptMillis / KEPT_PER_UNKEPT);
+        if (cost.restarts() > keptRestarts || spentMillis - keptMillis > dueMillis) {
             keptMillis = spentMillis;
             keptRestarts = cost.restarts();
             notes.keepCost(id(), cost);

@@ -144,7 +144,7 @@ class JobAccountingTest {
         cluster.nodes.forEach(SimulatedNode::restart);
         cluster.time.pass(20_000);
 
-        assertThat(job().cost().startedMillis()).isLessThan(before.startedMillis() + 10_000);
+        assertThat(job().cost().startedMillis()).isEqualTo(before.startedMillis());
         assertThat(job().cost().restarts()).isOne();
     }
 

@@ -8,24 +8,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.reachline.model.Location;
 import org.reachline.model.language.syntax.FileParser;
-import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Statement;
 
 /**
  * The modules that {@code import standard} offers. A stored job holds only the user's files, so a released module must never
  * change its meaning: add another beside it. Thread-safe.
  */
-public final class StandardLibrary {
-    private static final String NAME = "<standard>";
+final class StandardLibrary {
     private static final String FILE = "standard.tnces";
     private static final Supplier<Map<String, Statement.ModuleType>> MODULES = Suppliers.memoize(StandardLibrary::read);
 
     private StandardLibrary() {}
-
-    public static boolean declares(Name name) {
-        return name.location().file().equals(NAME);
-    }
 
     /** Returns them by their names. */
     static Map<String, Statement.ModuleType> modules() {
@@ -36,7 +31,7 @@ public final class StandardLibrary {
         try {
             byte[] text = Resources.toByteArray(Resources.getResource(StandardLibrary.class, FILE));
             return Maps.uniqueIndex(
-                    Iterables.filter(FileParser.parse(NAME, text), Statement.ModuleType.class),
+                    Iterables.filter(FileParser.parse(Location.STANDARD_LIBRARY, text), Statement.ModuleType.class),
                     module -> module.name().text());
         } catch (IOException e) {
             throw new UncheckedIOException(e);

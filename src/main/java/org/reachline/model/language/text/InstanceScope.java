@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.LimitedTotal;
-import org.reachline.model.language.expansion.StandardLibrary;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Operand;
@@ -146,6 +145,6 @@ final class InstanceScope {
 
     /** Returns where a finding on one of its members points. The user has no file of the standard library, so there it is the instance. */
     Location locate(Name member) {
-        return (StandardLibrary.declares(member) ? name : member).location();
+        return (member.location().file().equals(Location.STANDARD_LIBRARY) ? name : member).location();
     }
 }

@@ -204,7 +204,6 @@ final class ScheduledJob {
             keptMillis = spentMillis;
             keptRestarts = cost.restarts();
             notes.keepCost(id(), cost);
-            tellCost();
         }
     }
 

@@ -12,7 +12,7 @@ export function standing(job) {
   if (isQuery(job)) return "query";
   if (status === "cancelled") return status;
   if (!["complete", "decided", "stopped"].includes(status)) return "unanswered";
-  if (status === "decided" && job.error && !hasFindings(job)) return "unanswered";
+  if (status === "decided" && job.error && !hasFindings(job) && !job.undecided) return "unanswered";
   if (!against && (status === "stopped" || hasFindings(job))) return "uncompared";
   if (job.undecided?.length && !against?.new.length) return "undecided";
   if (!against) return isPartial(job) ? "partial" : "ok";

@@ -172,7 +172,7 @@ class HonestPageTest {
         open("");
 
         assertThat(find(".matrix .mark").getText()).isEqualTo("?");
-        assertThat(find(".matrix tbody .badge").getText()).isEqualTo("not counted");
+        assertThat(find(".matrix tbody .badge").getText()).isEqualTo("undecided");
         open("jobs/job");
         assertThat(find(".properties.open").getText()).contains("Cell.one");
         assertThat(find(".properties:not(.open)").getText()).contains("at most 7", "decided by: by hand");

@@ -398,7 +398,10 @@ class HonestPageTest {
 
         open("jobs/job?finding=deadlock&step=0");
 
-        assertThat(find(".timeline .later").getCssValue("opacity")).isEqualTo("1");
+        find(".timeline .later");
+        // The steps are drawn again once their box is laid out, so no element is held.
+        assertThat(browser.executeScript("return getComputedStyle(document.querySelector('.later')).opacity"))
+                .isEqualTo("1");
     }
 
     @Test

@@ -12,6 +12,7 @@ import org.reachline.decide.Question;
 import org.reachline.decide.Resources;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Model;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
 
 /**
@@ -123,6 +124,7 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
         int configurations = nets.model().configurations().size();
         List<GuidedWalks> series = new ArrayList<>();
         for (int index = 0; index < count; index++) {
+            Interruption.poll();
             BitSet share = new BitSet();
             for (int turn = index; turn < Math.max(count, configurations); turn += count) {
                 share.set(turn % configurations);

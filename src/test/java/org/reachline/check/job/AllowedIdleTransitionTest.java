@@ -1,0 +1,42 @@
+package org.reachline.check.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.reachline.decide.Board;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Resources;
+import org.reachline.model.language.ModelReader;
+import org.reachline.proof.Ladder;
+import org.reachline.testing.KnownIssue;
+import org.reachline.testing.Models;
+import org.reachline.walk.WalkDecider;
+
+class AllowedIdleTransitionTest {
+    private static final String OPEN = "the warnings that only a count can settle";
+
+    private static List<String> unjudgedWith(String further) {
+        Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources("""
+                module Mixer { place idle = 1, mixing, alarm
+                  transition start : idle[2, 3] -> mixing  transition stop : mixing[4, 5] -> idle  %s }
+                configuration Line { instance mixer : Mixer }
+                deny never_fires
+                """.formatted(further)))));
+        WalkDecider.FIRST.decide(board, Resources.of(1, 1 << 26));
+        new Ladder().decide(board, Resources.of(1, 1 << 26));
+        return DecidedWarnings.of(board).unjudgedKinds();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "each transition that no walk has fired is in doubt, even if it need not fire",
+            failsWith = OPEN)
+    void aWatchdogThatMayNeverTripLeavesNoWarningOpen() {
+        assertThat(unjudgedWith("")).as("without the watchdog").doesNotContain("never_fires");
+
+        assertThat(unjudgedWith("transition trip : mixing[9, 9] -> alarm  allow never_fires for trip"))
+                .as(OPEN)
+                .doesNotContain("never_fires");
+    }
+}

@@ -38,7 +38,7 @@ final class SearchMeter {
     }
 
     static long bytesOf(BitSet set) {
-        return 2 * OBJECT_BYTES + set.size() / Byte.SIZE;
+        return 2L * OBJECT_BYTES + set.size() / Byte.SIZE;
     }
 
     /** Counts objects that the search keeps. Throws as {@link MemoryAccount#take} does. */

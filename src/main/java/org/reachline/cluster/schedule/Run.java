@@ -3,9 +3,11 @@ package org.reachline.cluster.schedule;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.RunRole;
 import org.reachline.cluster.jobs.CheckpointLedger;
@@ -220,12 +222,27 @@ final class Run {
         List<WorkerHost> hosts = spread() > 0 || hasLackedMemory()
                 ? offered.stream().filter(host -> host.ofMainBuild).toList()
                 : offered;
+        if (task.spec.decides()) {
+            hosts = ofADriversBuild(offered).orElse(hosts);
+        }
         List<WorkerHost> roomy = cramped.isEmpty()
                 ? hosts
                 : hosts.stream()
                         .filter(host -> !cramped.contains(host.peer().name()))
                         .toList();
         return roomy.isEmpty() ? hosts : roomy;
+    }
+
+    /** A whole model is sent in a form that only the build which wrote it is sure to read. */
+    private Optional<List<WorkerHost>> ofADriversBuild(List<WorkerHost> offered) {
+        Set<String> builds = task.waiters.stream()
+                .flatMap(job -> Stream.ofNullable(job.driver))
+                .map(WorkerHost::build)
+                .collect(Collectors.toSet());
+        return Optional.of(offered.stream()
+                        .filter(host -> builds.contains(host.build()))
+                        .toList())
+                .filter(hosts -> !hosts.isEmpty());
     }
 
     /**

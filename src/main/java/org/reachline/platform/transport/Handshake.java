@@ -32,10 +32,11 @@ final class Handshake extends ByteToMessageDecoder {
         PROVEN
     }
 
+    private static final int VERSION = 8;
     private static final String PRODUCT = "reachline/";
 
     /** Ends with the version of the wire format. */
-    private static final byte[] PROTOCOL = (PRODUCT + "8\n").getBytes(UTF_8);
+    private static final byte[] PROTOCOL = (PRODUCT + VERSION + "\n").getBytes(UTF_8);
 
     private static final int NONCE_BYTES = 16;
     private static final int PROOF_BYTES = 32;

@@ -41,6 +41,26 @@ class RollingUpgradeTest {
     }
 
     @Test
+    void aModelIsDecidedByTheBuildThatHasReadIt() {
+        cluster.deciding = true;
+        cluster.nodes.subList(4, 7).forEach(this::upgrade);
+        for (int id = 0; id < 7; id++) {
+            cluster.submit("ann", options(0), List.of(SimulatedTask.composition(id, 100)));
+        }
+        cluster.time.pass(20_000);
+
+        assertThat(cluster.attempts)
+                .isNotEmpty()
+                .allSatisfy(attempt -> assertThat(cluster.nodes)
+                        .filteredOn(node -> node.driven.contains("job-" + attempt.task.id()))
+                        .singleElement()
+                        .extracting(driver -> driver.release)
+                        .isEqualTo(
+                                cluster.node(attempt.spec.members().getFirst().peer()).release));
+        cluster.finish(HOUR_MILLIS);
+    }
+
+    @Test
     void aWideSearchLeavesTheOnlyNodeOfItsBuild() {
         SimulatedNode upgraded = cluster.nodes.getLast();
         upgrade(upgraded);

@@ -11,7 +11,7 @@ import org.reachline.platform.store.Cbor;
 
 /** Writes the catalog's values, each behind the version of its format. */
 final class Records {
-    private static final byte VERSION = 7;
+    private static final byte VERSION = 8;
 
     private Records() {}
 

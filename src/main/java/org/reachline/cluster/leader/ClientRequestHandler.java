@@ -32,6 +32,7 @@ import org.reachline.cluster.jobs.EndRecord;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerEntry;
+import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
@@ -299,9 +300,12 @@ public final class ClientRequestHandler {
 
     private LedgerEntry entry(String job) {
         return ledger.find(job)
-                .orElseThrow(() -> HistoryGaps.olderDisk(catalog)
-                        .map(disk -> new UnknownJobException(job, disk))
-                        .orElseGet(() -> new UnknownJobException(job)));
+                .orElseThrow(() -> new UnknownJobException(
+                        job,
+                        HistoryGaps.olderDisk(catalog),
+                        catalog.get(RetentionLedger.KEY)
+                                .map(RetentionLedger::keptIn)
+                                .orElse(Duration.ZERO)));
     }
 
     private Packed result(LedgerEntry entry) {

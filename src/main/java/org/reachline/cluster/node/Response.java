@@ -1,6 +1,7 @@
 package org.reachline.cluster.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.reachline.catalog.UnreadableException;
@@ -34,6 +35,8 @@ record Response(Kind kind, byte[] body) {
         private static final long serialVersionUID = 1;
     }
 
+    record UnknownJob(String message, long retentionSeconds) {}
+
     static Response of(Object value) {
         return new Response(Kind.VALUE, Cbor.write(value));
     }
@@ -50,7 +53,11 @@ record Response(Kind kind, byte[] body) {
             case EndedTokenException _ -> new Response(Kind.ENDED_TOKEN, new byte[0]);
             case MissingPartsException missing -> new Response(Kind.MISSING_PARTS, Cbor.write(missing.digests()));
             case UnknownJobException unknown ->
-                new Response(Kind.UNKNOWN_JOB, Cbor.write(String.valueOf(unknown.getMessage())));
+                new Response(
+                        Kind.UNKNOWN_JOB,
+                        Cbor.write(new UnknownJob(
+                                String.valueOf(unknown.getMessage()),
+                                unknown.retention().toSeconds())));
             case IOException _, UnreadableException _ ->
                 new Response(Kind.UNAVAILABLE, Cbor.write("the leader has just lost its lead"));
             case Throwable other ->
@@ -76,7 +83,10 @@ record Response(Kind kind, byte[] body) {
             case NOT_LEADING -> throw new UnavailableException("the cluster is choosing a leader");
             case HELD_BACK -> throw new UnavailableException("this node is busy with other results");
             case MISSING_PARTS -> throw new MissingPartsException(List.of(Cbor.read(body, String[].class)));
-            case UNKNOWN_JOB -> throw UnknownJobException.asTold("", Cbor.read(body, String.class));
+            case UNKNOWN_JOB -> {
+                UnknownJob told = Cbor.read(body, UnknownJob.class);
+                throw UnknownJobException.asTold("", told.message(), Duration.ofSeconds(told.retentionSeconds()));
+            }
             case UNAVAILABLE -> throw new UnavailableException(Cbor.read(body, String.class));
         };
     }

@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 final class ApiErrors {
     static final String INTERNAL = "internal error; this member's log has the cause";
 
+    /** Comes with an unknown job, and has the seconds for which jobs are kept. A client can so tell a lost job from one that has expired. */
+    static final String RETENTION_HEADER = "X-Reachline-Retention";
+
     private static final Logger LOG = LoggerFactory.getLogger(ApiErrors.class);
 
     private ApiErrors() {}
@@ -87,6 +90,9 @@ final class ApiErrors {
         context.res().setContentLengthLong(-1);
         if (status == HttpStatus.UNAUTHORIZED) {
             context.header(HttpHeader.WWW_AUTHENTICATE.asString(), Gate.challengeFor(context));
+        }
+        if (cause instanceof UnknownJobException unknown) {
+            context.header(RETENTION_HEADER, String.valueOf(unknown.retention().toSeconds()));
         }
         String message = status == HttpStatus.INTERNAL_SERVER_ERROR
                 ? INTERNAL

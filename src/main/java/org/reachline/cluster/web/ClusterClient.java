@@ -1,5 +1,6 @@
 package org.reachline.cluster.web;
 
+import com.google.common.primitives.Longs;
 import io.javalin.http.HttpStatus;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -9,6 +10,8 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,13 +47,15 @@ import org.reachline.states.part.GraphSource;
  * Calls a cluster's API, on whichever catalog member answers. Thread-safe; calls block.
  *
  * <p>Any call throws {@link UnavailableException} once the cluster has stayed out of reach, and {@link
- * RefusedException} if the secret or the token is wrong. A call that names a job may throw {@link UnknownJobException}.
+ * RefusedException} if the secret or the token is wrong. A call that names a job may throw {@link UnknownJobException}, or is
+ * refused if the cluster has lost a job of which the {@link AcknowledgedJobs} know.
  */
 public final class ClusterClient implements AutoCloseable {
     private static final String JOBS = ApiRoutes.ROOT + "/jobs";
 
     private final Failover members;
     private final JobUploads uploads;
+    private final AcknowledgedJobs acknowledgedJobs;
     private final Optional<Token> token;
     private final CredentialFilter filter;
 
@@ -69,7 +74,8 @@ public final class ClusterClient implements AutoCloseable {
     private ClusterClient(KnownMembers known, ClientPatience patience) {
         ClusterFile cluster = known.cluster();
         members = new Failover(known, patience);
-        uploads = new JobUploads(members);
+        uploads = new JobUploads(members, known.acknowledgedJobs());
+        acknowledgedJobs = known.acknowledgedJobs();
         filter = new CredentialFilter(cluster.credentials());
         token = Token.parse(cluster.credentials().secret());
     }
@@ -221,9 +227,28 @@ public final class ClusterClient implements AutoCloseable {
         }
         HttpResponse<byte[]> response = members.send(prefix + "/" + job + suffix, body, wait);
         if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) {
-            throw UnknownJobException.asTold(masked(job), masked(Replies.Problem.in(response)));
+            requireNotLost(job, response);
+            throw UnknownJobException.asTold(masked(job), masked(Replies.Problem.in(response)), Duration.ZERO);
         }
         return body(response);
+    }
+
+    /** No clock of the cluster can expire a job early, so this machine's alone shows whether one may have expired. */
+    private void requireNotLost(String job, HttpResponse<byte[]> unknown) {
+        Duration retention = unknown.headers()
+                .firstValue(ApiErrors.RETENTION_HEADER)
+                .map(Longs::tryParse)
+                .map(Duration::ofSeconds)
+                .orElse(Duration.ZERO);
+        acknowledgedJobs
+                .of(job)
+                .filter(acknowledged ->
+                        Duration.between(acknowledged, Instant.now()).abs().compareTo(retention) < 0)
+                .ifPresent(acknowledged -> {
+                    throw new RefusedException(
+                            "no such job: %s, though the cluster acknowledged it at %s, and it cannot have expired. The catalog has gone back to an older disk or backup. Tell the operator: the jobs return with the later disk, and tokens that were revoked since may work again"
+                                    .formatted(job, acknowledged.truncatedTo(ChronoUnit.SECONDS)));
+                });
     }
 
     static <T> T readBulk(HttpResponse<byte[]> response, Class<T> type) {

@@ -23,6 +23,7 @@ final class JobUploader {
     private static final int UNASKED_BYTES = 16 << 10;
 
     private final Failover members;
+    private final AcknowledgedJobs acknowledged;
     private final Set<String> held = new HashSet<>();
 
     /** How much of its files each job carries. A job that is still incomplete goes on to the next. */
@@ -32,7 +33,8 @@ final class JobUploader {
         ALL_PARTS
     }
 
-    JobUploader(Failover members) {
+    JobUploader(Failover members, AcknowledgedJobs acknowledged) {
+        this.acknowledged = acknowledged;
         this.members = members;
     }
 
@@ -64,6 +66,7 @@ final class JobUploader {
             switch (receipts[index]) {
                 case BulkMessages.Receipt.Accepted(String id) -> {
                     held.addAll(job.spec().sources().digests());
+                    acknowledged.add(id);
                     job.id().complete(id);
                 }
                 case BulkMessages.Receipt.Incomplete(List<String> digests) -> {

@@ -40,8 +40,8 @@ final class JobUploads implements AutoCloseable {
     /** Why an upload has given up on the cluster. The later ones then do not wait for it again. Only the sender uses it. */
     private @Nullable String unreachable;
 
-    JobUploads(Failover members) {
-        uploader = new JobUploader(members);
+    JobUploads(Failover members, AcknowledgedJobs acknowledged) {
+        uploader = new JobUploader(members, acknowledged);
     }
 
     /** Blocks while the uploads are far behind. */

@@ -36,6 +36,7 @@ public final class KnownMembers {
 
     private final ClusterFile cluster;
     private final @Nullable Path file;
+    private final AcknowledgedJobs acknowledgedJobs;
     private volatile List<Peer> learned = List.of();
 
     /** Remembers what it learns in a folder, for later commands, unless that is null. */
@@ -45,6 +46,8 @@ public final class KnownMembers {
         String name =
                 Hashing.sha256().hashString(cluster.listing().toString(), UTF_8).toString();
         file = folder == null ? null : folder.resolve(name + ".1");
+        acknowledgedJobs = new AcknowledgedJobs(
+                folder == null ? null : folder.resolve(cluster.listing().certificate() + ".receipts"));
         try {
             if (file != null && Files.exists(file)) {
                 learned = decode(Files.readString(file)).members();
@@ -60,6 +63,11 @@ public final class KnownMembers {
 
     ClusterFile cluster() {
         return cluster;
+    }
+
+    /** Returns those of the whole cluster, whichever of its files was used. */
+    AcknowledgedJobs acknowledgedJobs() {
+        return acknowledgedJobs;
     }
 
     /** Returns them in the file's order, then any further members, and last the file's former ones. */

@@ -1,6 +1,8 @@
 package org.reachline.cluster.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -11,14 +13,22 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.CatalogAdmin;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
 import org.reachline.cluster.protocol.JobService;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.Models;
 import org.reachline.testing.ReservedPorts;
 
 @Timeout(120)
@@ -49,6 +59,41 @@ class KnownMembersTest {
             try (ClusterClient later = new ClusterClient(known())) {
                 assertThat(later.status().leader()).isEqualTo(successor.name());
             }
+        }
+    }
+
+    /** A new catalog under the same file stands for an image from before the job. */
+    @ParameterizedTest
+    @CsvSource({"P1D, true", "PT0.001S, false"})
+    void aClientThatHadAJobAcknowledgedTellsItsLossFromItsExpiry(Duration retention, boolean lost) throws Exception {
+        String job;
+        Node.formCatalog(cluster, folder.resolve(first.name()));
+        try (Node member = start(first);
+                ApiServer _ = serve(member, first);
+                ClusterClient client = new ClusterClient(known())) {
+            job = client.submit(
+                            JobSpec.of(new Submission("key", "ada", "model", Models.sources(""), CheckOptions.DEFAULT)))
+                    .join();
+        }
+        Path image = folder.resolve("image");
+        Node.formCatalog(cluster, image);
+
+        try (Node member = Node.start(new NodeConfig(cluster, first, first.host(), image, 1, 64 << 20, retention));
+                ApiServer _ = serve(member, first);
+                ClusterClient later = new ClusterClient(known())) {
+            while (later.status().nodes().isEmpty()) {
+                Thread.sleep(50);
+            }
+            // The leader stores the retention at its next housekeeping.
+            while (lost && catchThrowable(() -> later.result(job, Duration.ZERO)) instanceof UnknownJobException) {
+                Thread.sleep(50);
+            }
+
+            assertThatThrownBy(() -> later.result(job, Duration.ZERO))
+                    .isInstanceOf(lost ? RefusedException.class : UnknownJobException.class)
+                    .matches(failure -> String.valueOf(failure.getMessage()).contains("has gone back") == lost);
+            assertThatThrownBy(() -> later.result("never-submitted", Duration.ZERO))
+                    .isInstanceOf(UnknownJobException.class);
         }
     }
 

@@ -7,3 +7,5 @@ Case `tops-released-workers-drop-search`, found by a tester that is a model.
 - **Fix:** It waits out 12 s without a leader. A node with checkpoints is not empty until a leader has taken over, and those 4 s begin again then.
 - **Test:** `DrainTest.aNodeThatHoldsCheckpointsIsNotEmptyDuringAnElectionAndAwaitsOnlyThat`.
 - **Cost:** If the members are stopped first, a worker with work ends up to 10 s later.
+
+**The case was replaced.** Its set-up waits for five members, which the catalog no longer grows to. A variant pauses the leader for 8 s as six workers get `TERM`. The search kept all its states.

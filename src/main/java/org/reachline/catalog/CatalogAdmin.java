@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
@@ -38,6 +39,7 @@ public final class CatalogAdmin {
     private final Listing file;
     private final OperatorCalls calls;
     private final Duration longestBreak;
+    private final List<String> gone = new ArrayList<>();
 
     /** The present members are found through those in the connection file. */
     public CatalogAdmin(Transport transport, Listing file) {
@@ -48,9 +50,15 @@ public final class CatalogAdmin {
     CatalogAdmin(Transport transport, Listing file, Duration longestBreak) {
         this.longestBreak = longestBreak;
         this.file = file;
-        calls = new OperatorCalls(transport, file.catalogId());
+        calls = new OperatorCalls(transport, file.catalogId(), List.of());
         this.transport = transport;
         known = file.members();
+    }
+
+    /** Takes the operator's word that these nodes are lost, whatever hangs up at their addresses as a node of another release would. */
+    public CatalogAdmin givingUp(List<String> names) {
+        gone.addAll(names);
+        return this;
     }
 
     /** Makes a running node a named member, and returns all that are named. It takes the place of one of its name at another address. */
@@ -137,7 +145,7 @@ public final class CatalogAdmin {
      * that no recovery has run without the members that answer. Returns those that are silent, or none if the catalog had no need of this.
      */
     public List<Peer> restart() throws IOException, InterruptedException {
-        return new RestartCommand(transport, file).run();
+        return new RestartCommand(transport, file, gone).run();
     }
 
     /** Tells whether a member has found that only a recovery can start the catalog from the members' disks. */
@@ -158,7 +166,7 @@ public final class CatalogAdmin {
      * @param mayStartEmpty allows an empty catalog if no node that answers has a copy
      */
     public Recovery recover(List<Peer> additions, boolean mayStartEmpty) throws IOException, InterruptedException {
-        return new RecoveryCommand(transport, known, file.catalogId(), additions, longestBreak).run(mayStartEmpty);
+        return new RecoveryCommand(transport, file, gone, additions, longestBreak).run(mayStartEmpty);
     }
 
     /**

@@ -60,7 +60,7 @@ final class Founder {
             report(
                     "This node holds a copy of the catalog, but is not one of its members "
                             + roster.group().names()
-                            + " under this connection file, and has found no leader. If it is a backup that was restored, run 'catalog recover' and name this node");
+                            + " under this connection file, and has found no leader. If the copy is another cluster's, start this node with an empty folder. If it is a backup that was restored, run 'catalog recover' and name this node");
         } else if (!silent.isEmpty()) {
             // The member may return with another disk.
             awaitsRecovery = false;

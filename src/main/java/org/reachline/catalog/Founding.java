@@ -52,6 +52,7 @@ import org.slf4j.LoggerFactory;
 record Founding(Transport transport, Roster roster, String certificate, Census census, Duration readTimeout) {
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
     private static final Duration RESERVE_TIMEOUT = Duration.ofSeconds(30);
+    private static final long FIRST_SERIAL = 1;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** How an attempt has ended. The cause may be empty if it was only overtaken by another. */
@@ -166,11 +167,13 @@ record Founding(Transport transport, Roster roster, String certificate, Census c
         // successors.
         Appointments noted = source.copy().appointments();
         boolean mayHaveRival = lacksMember()
-                || reserved > roster.edition().number()
+                || reserved > Math.max(roster.edition().number(), FIRST_SERIAL)
                 || (noted != null
                         && noted.mayHaveLeft(roster.group())
                         && !source.held().isOfOtherCatalogThan(roster));
-        if (mayHaveRival && !isReservedByMajority(id)) {
+        // A first founding reserves only to mark the disks that it has met.
+        if ((mayHaveRival || source.copy().wasNeverUsed())
+                && !isReservedByMajority(mayHaveRival ? id : new GroupId(FIRST_SERIAL, group))) {
             return new Outcome(Outcome.Kind.BROKEN, "The catalog waits until most members can write to their disks");
         }
         Roster list = mayHaveRival ? roster.changedTo(roster.group(), id, Position.NONE) : roster;
@@ -233,13 +236,16 @@ record Founding(Transport transport, Roster roster, String certificate, Census c
             CatalogRequest.Read.Reply reply = requireNonNull(replies.get(Group.addressOf(member)));
             return !reply.isOriginal() && !(isFirstSeed && isAsFormed(reply));
         };
-        return roster.lineage().hasServed()
+        // Releases up to 0.6.0 did not note that their catalog had served.
+        return !roster.lineage().awaitsFirstStart()
+                && (roster.lineage().hasServed() || !source.copy().wasNeverUsed())
                 && (source.isOfOtherCatalogThan(roster) || roster.group().hasMajority(mayHaveLostWrites));
     }
 
-    /** Tells whether a member holds just what {@code cluster form} wrote, as one does that a broken first founding did not reach. */
+    /** Tells whether a member holds just what {@code cluster form} wrote, as one does that a broken first founding did not seed. One that was formed again lacks its reservation. */
     private static boolean isAsFormed(CatalogRequest.Read.Reply reply) {
-        return !reply.copies().isEmpty()
+        return reply.reserved() > 0
+                && !reply.copies().isEmpty()
                 && reply.copies().stream()
                         .map(Holding::copy)
                         .allMatch(copy -> copy.condition() == CopySummary.Condition.READ

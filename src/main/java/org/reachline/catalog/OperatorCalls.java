@@ -32,10 +32,13 @@ final class OperatorCalls {
 
     private final Transport transport;
     private final String catalogId;
+    private final Collection<String> gone;
     private final Set<String> ofOtherRelease = new ConcurrentSkipListSet<>();
     private final Map<Peer, String> troubles = new ConcurrentHashMap<>();
 
-    OperatorCalls(Transport transport, String catalogId) {
+    /** {@code gone} names the nodes of which the operator has said that whatever hangs up at their addresses is another program. */
+    OperatorCalls(Transport transport, String catalogId, Collection<String> gone) {
+        this.gone = gone;
         this.catalogId = catalogId;
         this.transport = transport;
     }
@@ -116,7 +119,7 @@ final class OperatorCalls {
                 .toList();
         if (!running.isEmpty()) {
             throw new IOException(
-                    "nothing was changed, since %s run another release than this command, and may be serving. Stop all nodes, and start them with one release"
+                    "nothing was changed, since %s run another release than this command, and may be serving. Stop all nodes, and start them with one release. If another program has taken a lost node's address, give --gone and that node's name"
                             .formatted(running));
         }
     }
@@ -141,7 +144,7 @@ final class OperatorCalls {
         if (failure instanceof ServiceFailure) {
             troubles.put(node, String.valueOf(failure.getMessage()));
         }
-        if (failure instanceof OtherProtocolException) {
+        if (failure instanceof OtherProtocolException && !gone.contains(node.name())) {
             ofOtherRelease.add(node.name());
         }
     }

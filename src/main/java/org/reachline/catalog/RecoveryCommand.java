@@ -56,14 +56,13 @@ final class RecoveryCommand {
     private final List<Peer> nodes;
     private final Duration longestBreak;
 
-    RecoveryCommand(
-            Transport transport, List<Peer> known, String catalogId, List<Peer> additions, Duration longestBreak) {
-        this.catalogId = catalogId;
+    RecoveryCommand(Transport transport, Listing file, List<String> gone, List<Peer> additions, Duration longestBreak) {
+        catalogId = file.catalogId();
         this.longestBreak = longestBreak;
         this.transport = transport;
-        this.known = known;
+        known = file.members();
         this.additions = additions;
-        calls = new OperatorCalls(transport, catalogId);
+        calls = new OperatorCalls(transport, catalogId, gone);
         nodes = Stream.concat(known.stream(), additions.stream()).toList();
     }
 

@@ -36,10 +36,10 @@ final class RestartCommand {
     private final OperatorCalls calls;
     private final Listing file;
 
-    RestartCommand(Transport transport, Listing file) {
+    RestartCommand(Transport transport, Listing file, List<String> gone) {
         this.transport = transport;
         this.file = file;
-        calls = new OperatorCalls(transport, file.catalogId());
+        calls = new OperatorCalls(transport, file.catalogId(), gone);
     }
 
     /** Returns once the catalog has a leader, with the members that it was started without. */

@@ -97,14 +97,21 @@ final class CatalogCommand {
                             names = "--nothing-restored",
                             description =
                                     "State that no image or snapshot of a member's disk was put back, and that no recovery has run without the members that answer. The same catalog then starts again, with its members, its tokens and its connection file. It needs most members, each with its own folder.")
-                    boolean nothingRestored)
+                    boolean nothingRestored,
+            @Option(
+                            names = "--gone",
+                            paramLabel = "NAME",
+                            description =
+                                    "State that this node is lost, and that another program has its address. Give it only if the command takes that for a node of another release.")
+                    @Nullable
+                    List<String> goneNames)
             throws IOException, InterruptedException {
-
+        List<String> gone = Objects.requireNonNullElse(goneNames, List.of());
         if (nothingRestored) {
             checkArgument(
                     additions == null && !startEmpty,
                     "--nothing-restored keeps the members and their jobs, so give neither nodes nor --start-empty with it");
-            restart(read(connection));
+            restart(read(connection), gone);
             return;
         }
         List<Peer> nodes = MemberAddresses.parse(Objects.requireNonNullElse(additions, List.of()));
@@ -112,7 +119,7 @@ final class CatalogCommand {
         change(connection, (admin, before) -> {
             Recovery recovery;
             try {
-                recovery = admin.recover(nodes, startEmpty);
+                recovery = admin.givingUp(gone).recover(nodes, startEmpty);
             } catch (MovedCatalogException moved) {
                 out().println(
                                 "The catalog needs no recovery, but has moved to other members. Use 'catalog add' or 'catalog replace' to change them.");
@@ -157,9 +164,11 @@ final class CatalogCommand {
         }
     }
 
-    private void restart(ClusterFile cluster) throws IOException, InterruptedException {
+    private void restart(ClusterFile cluster, List<String> gone) throws IOException, InterruptedException {
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
-            List<Peer> absent = new CatalogAdmin(transport, cluster.listing()).restart();
+            List<Peer> absent = new CatalogAdmin(transport, cluster.listing())
+                    .givingUp(gone)
+                    .restart();
             out().println(
                             absent.isEmpty()
                                     ? "The catalog serves."

@@ -28,6 +28,7 @@ import org.reachline.platform.transport.Peer;
  * @param catalog the catalog's members; one that is still up is enough
  * @param catalogId the id that the last recovery gave the catalog, or else empty. Nodes and commands with this file refuse any earlier catalog, and
  *     any that was recovered apart from it.
+ * @param clusterId see {@link Listing#clusterId}
  */
 public record ClusterFile(
         int version,
@@ -35,7 +36,10 @@ public record ClusterFile(
         Credentials credentials,
 
         @JsonProperty("catalog_id") @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        String catalogId) {
+        String catalogId,
+
+        @JsonProperty("cluster_id") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        String clusterId) {
     private static final int VERSION = 1;
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -54,16 +58,20 @@ public record ClusterFile(
 
     /** Describes a cluster whose catalog has not been recovered. */
     public ClusterFile(int version, List<Peer> catalog, Credentials credentials) {
-        this(version, catalog, credentials, Lineage.FIRST.id());
+        this(version, catalog, credentials, Lineage.FIRST.id(), "");
     }
 
-    /** The form in a file. The mapper requires every part of a constructor, and the id is optional. */
+    /** The form in a file. The mapper requires every part of a constructor, and the ids are optional. */
     private static final class Stored {
         private final ClusterFile required;
 
         @JsonProperty("catalog_id")
         @JsonSetter(nulls = Nulls.FAIL)
         private String catalogId = Lineage.FIRST.id();
+
+        @JsonProperty("cluster_id")
+        @JsonSetter(nulls = Nulls.FAIL)
+        private String clusterId = "";
 
         @JsonCreator
         Stored(
@@ -76,7 +84,8 @@ public record ClusterFile(
 
     /** Describes a new cluster, with a secret of its own. */
     public static ClusterFile create(List<Peer> catalog) {
-        return new ClusterFile(VERSION, catalog, Credentials.generate());
+        Credentials credentials = Credentials.generate();
+        return new ClusterFile(VERSION, catalog, credentials, Lineage.FIRST.id(), digestOf(credentials));
     }
 
     /** Returns the port on which a catalog member serves HTTP: the one after that of its links. */
@@ -88,7 +97,9 @@ public record ClusterFile(
         try {
             Stored stored = JSON.readValue(Files.readAllBytes(file), Stored.class);
             checkArgument(stored != null, "%s is not a Reachline connection file: it holds no JSON object", file);
-            return stored.required.withCatalogId(stored.catalogId);
+            ClusterFile required = stored.required;
+            return new ClusterFile(
+                    required.version, required.catalog, required.credentials, stored.catalogId, stored.clusterId);
         } catch (JacksonException e) {
             throw new IllegalArgumentException(
                     file + " is not a Reachline connection file: " + ClusterFileErrors.describe(e));
@@ -97,8 +108,11 @@ public record ClusterFile(
 
     /** Returns what this file says of the catalog. */
     public Listing listing() {
-        return new Listing(
-                Hashing.sha256().hashString(credentials.certificate(), UTF_8).toString(), catalog, catalogId);
+        return new Listing(digestOf(credentials), catalog, catalogId, clusterId);
+    }
+
+    private static String digestOf(Credentials credentials) {
+        return Hashing.sha256().hashString(credentials.certificate(), UTF_8).toString();
     }
 
     /** Tells whether a member has a node's name. Its machine's label may be another. */
@@ -112,15 +126,15 @@ public record ClusterFile(
     }
 
     public ClusterFile withCatalog(List<Peer> members) {
-        return new ClusterFile(version, members, credentials, catalogId);
+        return new ClusterFile(version, members, credentials, catalogId, clusterId);
     }
 
     public ClusterFile withCatalogId(String id) {
-        return new ClusterFile(version, catalog, credentials, id);
+        return new ClusterFile(version, catalog, credentials, id, clusterId);
     }
 
     /** Returns the file for a client that has a token, and nothing with which to join or pose as a node. */
     public ClusterFile forClient(String token) {
-        return new ClusterFile(version, catalog, credentials.forClient(token), catalogId);
+        return new ClusterFile(version, catalog, credentials.forClient(token), catalogId, "");
     }
 }

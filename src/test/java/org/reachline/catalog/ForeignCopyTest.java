@@ -83,6 +83,31 @@ class ForeignCopyTest {
     }
 
     @Test
+    void theIdInTheFileTellsAChangeOfSecretFromAnotherClustersFoldersOnAllMembers() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            for (String name : group.names) {
+                group.start(name, new Listing("renewed certificate", group.peers(), "", "certificate"));
+            }
+            assertThat(group.get("job")).isEqualTo("kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+
+            for (String name : group.names) {
+                group.start(name, new Listing("another's certificate", group.peers(), "", "another's first"));
+            }
+
+            group.assertStalls();
+            var _ = group.admin().recover(List.of(), false);
+            assertThat(group.get("job"))
+                    .as("once the operator has accepted them")
+                    .isEqualTo("kept");
+        }
+    }
+
+    @Test
     void newCredentialsMakeNoCopyForeign() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "kept");

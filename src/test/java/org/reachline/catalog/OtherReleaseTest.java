@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.leftover.Leftover;
 import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.Group;
@@ -28,7 +29,6 @@ import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.ReservedPorts;
 
@@ -56,7 +56,7 @@ class OtherReleaseTest {
     void norDoesItGoOnWithoutThemWhereOneMemberIsUpgraded() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
             assertThatThrownBy(() -> recoverBeside(server, false, ""))
-                    .hasMessageContainingAll("[b]", "another release");
+                    .hasMessageContainingAll("[b]", "another release", "--gone");
         }
     }
 
@@ -80,9 +80,12 @@ class OtherReleaseTest {
     }
 
     @Test
-    @KnownIssue(because = "it hangs up just as a node of another release does", failsWith = "another release")
-    void anotherProgramThatHangsUpWithoutAWordDoesNotHoldUpARecovery() throws Exception {
-        anotherProgramAtALostMembersAddressDoesNotHoldUpARecovery("");
+    void anotherProgramThatHangsUpWithoutAWordDoesNotHoldUpARecoveryThatGivesItsMemberUp() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            assertThat(recoverBeside(server, false, "", "b").members())
+                    .extracting(Peer::name)
+                    .containsExactly("a");
+        }
     }
 
     /** Its command took the members for dead. Whichever side starts first, the two catalogs become one. */
@@ -149,11 +152,13 @@ class OtherReleaseTest {
                         "job/2",
                         "kept".getBytes(UTF_8)));
         CopyFiles.keepOnlyTheMembers(group, node);
+        CatalogFolder folder = new CatalogFolder(group.folder(node));
+        folder.marks().keepOnly(folder.current().getFirst());
         return members.members();
     }
 
     /** Recovers the members a, which runs, and b, whose server hangs up on each link: at once, or at its first byte. */
-    private Recovery recoverBeside(ServerSocket server, boolean hangsUpAtOnce, String lastWords)
+    private Recovery recoverBeside(ServerSocket server, boolean hangsUpAtOnce, String lastWords, String... gone)
             throws IOException, InterruptedException {
         Thread.ofPlatform().daemon().start(() -> hangUp(server, hangsUpAtOnce, lastWords));
         String host = server.getInetAddress().getHostAddress();
@@ -166,7 +171,9 @@ class OtherReleaseTest {
                 TestGroup group = new TestGroup(root, 0)) {
             CatalogMember.form(group.folder("a"), TestGroup.listing(members));
             group.start(node, TestGroup.listing(members));
-            return TestGroup.promptAdmin(caller, members).recover(List.of(), true);
+            return TestGroup.promptAdmin(caller, members)
+                    .givingUp(List.of(gone))
+                    .recover(List.of(), true);
         }
     }
 

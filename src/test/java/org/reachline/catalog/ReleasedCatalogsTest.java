@@ -10,11 +10,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +24,7 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.raft.MemberTuning;
+import org.reachline.platform.store.Folders;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.ReleasedFiles;
 
@@ -63,6 +66,25 @@ class ReleasedCatalogsTest {
         }
     }
 
+    @Test
+    void oneThatWasCopiedWaitsForTheOperator() throws IOException {
+        ReleasedFiles.unpack("22f48e5-catalog.zip", root);
+        Path folder = root.resolve("catalog");
+        Copy copy = new CatalogFolder(folder).current().getFirst();
+        for (Path file : Folders.list(copy.folder())) {
+            Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
+        }
+        Group group = copy.readLabel(TestGroup.listing(List.of())).roster().group();
+        try (MemoryNetwork network = new MemoryNetwork();
+                CatalogMember member = start(folder, network)) {
+            CatalogAdmin admin = TestGroup.promptAdmin(network.join("operator"), TestGroup.listing(group.members()));
+
+            awaitTrue(() -> admin.awaitsRecovery() || member.lead().isPresent());
+
+            assertThat(member.lead()).isEmpty();
+        }
+    }
+
     /** The files are written elsewhere, so that they count as synced. */
     private Path unpack(String archive, String disk) throws IOException {
         Path folder = Files.createDirectory(root.resolve(disk));
@@ -83,10 +105,14 @@ class ReleasedCatalogsTest {
     }
 
     private static CatalogMember start(Path folder) throws IOException {
+        return start(folder, new MemoryNetwork());
+    }
+
+    private static CatalogMember start(Path folder, MemoryNetwork network) throws IOException {
         Copy copy = new CatalogFolder(folder).current().stream().findAny().orElseGet(() -> shelved(folder));
         Group group = copy.readLabel(TestGroup.listing(List.of())).roster().group();
         return CatalogMember.start(
-                new MemoryNetwork().join(group.members().getFirst()),
+                network.join(group.members().getFirst()),
                 folder,
                 TestGroup.listing(group.members()),
                 HASTY,

@@ -258,16 +258,23 @@ class RestoredCatalogTest {
         }
     }
 
-    /** The first founding has reached only the third member, whose label already says that the catalog has served. */
-    @Test
-    void aFirstFoundingThatBrokeAfterOneSeedIsRepeatedWithoutTheOperator() throws Exception {
+    /** The first founding has reached only the third member, whose label already says that the catalog has served. Disks that were formed again since may have held jobs. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFirstFoundingThatBrokeAfterOneSeedIsRepeatedWithoutTheOperatorUnlessTheOthersWereFormedAgain(
+            boolean formedAgain) throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             GroupId first = group.awaitRun("c").group();
+            group.awaitAllCaughtUp();
             group.stop(group.names);
             for (String name : group.names) {
+                long reserved = new CatalogFolder(group.folder(name)).readReserved();
                 group.wipe(name);
                 new CatalogFolder(group.folder(name)).marks().clear();
                 CatalogMember.form(group.folder(name), TestGroup.listing(group.peers()));
+                if (!formedAgain) {
+                    new CatalogFolder(group.folder(name)).writeReserved(reserved);
+                }
             }
             CatalogFolder folder = new CatalogFolder(group.folder("c"));
             Roster formed = Roster.first(new Group(group.peers()));
@@ -277,8 +284,10 @@ class RestoredCatalogTest {
             group.start(group.names);
 
             awaitTrue(() -> group.admin().awaitsRecovery() || !group.leads().isEmpty());
-            assertThat(group.admin().awaitsRecovery()).as("a stall").isFalse();
-            group.put("job", "kept");
+            assertThat(group.admin().awaitsRecovery()).as("a stall").isEqualTo(formedAgain);
+            if (!formedAgain) {
+                group.put("job", "kept");
+            }
         }
     }
 

@@ -278,7 +278,7 @@ class UnknownPastTest {
 
     @ParameterizedTest
     @CsvSource({"a b c", "c"})
-    void aForeignFolderThatIsOfAnEarlierReleaseTooIsLeftOut(String itsMembers) throws IOException {
+    void aForeignFolderThatIsOfAnEarlierReleaseTooIsLeftOut(String itsMembers) throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             plantAnEarlyForeignFolder(group, itsMembers);
 
@@ -286,6 +286,10 @@ class UnknownPastTest {
             group.runningNames().forEach(name -> await(() -> group.standing(name)));
             group.start("c");
             emptyDisputedFolders(group, List.of("c"), TestGroup.listing(group.peers()));
+            if (itsMembers.equals("c")) {
+                // The only member of the newest list is now empty.
+                group.recoverFromTheseDisks(group.peers());
+            }
 
             assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
             assertThat(group.get("job/own")).isEqualTo("kept");
@@ -293,7 +297,7 @@ class UnknownPastTest {
     }
 
     @Test
-    void norIsItTakenIfItStartsBeforeTheOthers() throws IOException {
+    void norIsItTakenIfItStartsBeforeTheOthers() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             plantAnEarlyForeignFolder(group, "c");
 
@@ -301,6 +305,7 @@ class UnknownPastTest {
             group.assertStalls();
             group.start(List.of("a", "b"));
             emptyDisputedFolders(group, List.of("c"), TestGroup.listing(group.peers()));
+            group.recoverFromTheseDisks(group.peers());
 
             assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
             assertThat(group.get("job/own")).isEqualTo("kept");
@@ -308,13 +313,14 @@ class UnknownPastTest {
     }
 
     @Test
-    void norIsItTakenBesideOnlyOneOwnCopy() throws IOException {
+    void norIsItTakenBesideOnlyOneOwnCopy() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             plantAnEarlyForeignFolder(group, "a b c");
             group.wipe("b");
 
             group.start(group.names);
             emptyDisputedFolders(group, List.of("c"), TestGroup.listing(group.peers()));
+            group.recoverFromTheseDisks(group.peers());
 
             assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
         }

@@ -9,8 +9,9 @@ import org.reachline.platform.transport.Peer;
  * @param certificate the digest of the cluster's certificate
  * @param members may be older or newer than the node's list
  * @param catalogId the {@linkplain Lineage#id id} that the last recovery wrote into the file, or else empty
+ * @param clusterId the digest of the cluster's first certificate, which outlasts a change of secret. Files of releases up to 0.7.0 have the empty one.
  */
-public record Listing(String certificate, List<Peer> members, String catalogId) {
+public record Listing(String certificate, List<Peer> members, String catalogId, String clusterId) {
     /** What speaks for a list being this cluster's, from the least. */
     public enum Trust {
         FOREIGN,
@@ -29,6 +30,10 @@ public record Listing(String certificate, List<Peer> members, String catalogId) 
         this(certificate, members, Lineage.FIRST.id());
     }
 
+    public Listing(String certificate, List<Peer> members, String catalogId) {
+        this(certificate, members, catalogId, "");
+    }
+
     /** Tells whether a list is of the catalog that the file names, or of one that replaces it. A node takes part in no other. */
     public boolean allows(Roster list) {
         return list.lineage().covers(catalogId);
@@ -38,7 +43,9 @@ public record Listing(String certificate, List<Peer> members, String catalogId) 
         if (list.certificates().contains(certificate)) {
             return Trust.PROVEN;
         }
-        return list.group().meets(members) ? Trust.PRESUMED : Trust.FOREIGN;
+        boolean mayBeOwn =
+                clusterId.isEmpty() || list.showsNoPast() || list.certificates().contains(clusterId);
+        return mayBeOwn && list.group().meets(members) ? Trust.PRESUMED : Trust.FOREIGN;
     }
 
     /** Returns the list to go on with. Of one catalog's two, that is the newer, with all that both remember. Only the file moves a node to a rival. */

@@ -102,7 +102,7 @@ public final class Identity {
             if (member.name().equals(chosenName) || (name == null && hasItsAddress)) {
                 checkArgument(
                         (host == null || isAddressOf(member, host)) && (port == null || port == member.port()),
-                        "the connection file has %s at %s:%s",
+                        "the connection file has %s at %s:%s. To move that member, put its new address into this node's file, start it, and run 'catalog add'",
                         member.name(),
                         member.host(),
                         member.port());

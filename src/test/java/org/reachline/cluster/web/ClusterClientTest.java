@@ -99,7 +99,8 @@ class ClusterClientTest {
                 new Peer("a", "127.0.0.1", serve(replaced) - 1, "here"),
                 new Peer("b", "127.0.0.1", serve(recovered) - 1, "here"));
 
-        try (ClusterClient client = new ClusterClient(new ClusterFile(1, members, CREDENTIALS, "recovered"))) {
+        try (ClusterClient client =
+                new ClusterClient(new ClusterFile(1, members, CREDENTIALS).withCatalogId("recovered"))) {
             client.submit(JobSpec.of(SUBMISSION)).join();
         }
 

@@ -8,4 +8,4 @@ Case `tops-released-workers-drop-search`, found by a tester that is a model.
 - **Test:** `DrainTest.aNodeThatHoldsCheckpointsIsNotEmptyDuringAnElectionAndAwaitsOnlyThat`.
 - **Cost:** If the members are stopped first, a worker with work ends up to 10 s later.
 
-**The case was replaced.** Its set-up waits for five members, which the catalog no longer grows to. A variant pauses the leader for 8 s as six workers get `TERM`. The search kept all its states.
+**The case was replaced.** Its set-up waits for five members, which the catalog no longer grows to. A variant pauses the leader for 8 s as six workers get `TERM`. The search kept all its states, and a fifth of them on 0.7.0.

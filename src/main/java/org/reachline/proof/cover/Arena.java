@@ -189,7 +189,7 @@ final class Arena {
     }
 
     private List<BitSet> findReaching(Orbit<?> orbit, List<BitSet> goals, List<BitSet> through, IntPredicate edges) {
-        meter.charge(3 * goals.size() * SearchMeter.bytesOf(reached));
+        meter.charge(3L * goals.size() * SearchMeter.bytesOf(reached));
         List<BitSet> found = goals.stream().map(some -> (BitSet) some.clone()).toList();
         IntArrayList pending = new IntArrayList();
         MemberAction tryToJoin = (member, source) -> {

@@ -113,8 +113,11 @@ class ProofBudgetTest {
                 .isInstanceOf(NoVerdictException.class)
                 .hasMessageContaining("out of memory");
 
-        assertThat(liveHeapBytes() - before).isLessThan(limitBytes * 3 / 2);
-        Reference.reachabilityFence(search);
+        try {
+            assertThat(liveHeapBytes() - before).isLessThan(limitBytes * 3 / 2);
+        } finally {
+            Reference.reachabilityFence(search);
+        }
     }
 
     private static long liveHeapBytes() {

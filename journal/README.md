@@ -14,6 +14,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Tool data in PNML that the reader does not know](unknown-tool-data.md)
 - [Reading IEC 61499](reading-iec-61499.md)
 - [Reading networks as 4diac deploys them](deploying-as-4diac-does.md)
+- [Structured Text, compared with FORTE](structured-text-against-forte.md)
 - [Generating realistic models of a wanted size](sizing-generated-models.md)
 
 ## Reuse and the choice of method

@@ -10,6 +10,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Canonical tasks, and cutting a model into them](canonical-tasks.md)
 - [What a revision costs outside the engines](driving-a-revision.md)
 - [Comparing a revision with an old model](comparing-with-an-old-model.md)
+- [The gate and the grown language](the-gate-and-the-grown-language.md)
 - [The gate's contract](the-gates-contract.md)
 - [Tool data in PNML that the reader does not know](unknown-tool-data.md)
 - [Reading IEC 61499](reading-iec-61499.md)
@@ -80,6 +81,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Saturating under tests](saturating-under-tests.md)
 - [Levels and their order for plain nets](ordering-plain-nets.md)
 - [Composition invented events](invented-events.md)
+- [What proofs pay for, and where they poll](what-proofs-pay-for.md)
 
 ## Exploring with clocks
 
@@ -186,6 +188,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Importing the jobs of a leftover copy](importing-leftovers.md)
 - [Keeping the rules' numbers with each result](rules-with-each-result.md)
 - [Tokens](tokens.md)
+- [Which of the "unavoidable" losses could be avoided](avoidable-losses.md)
 - [Keeping the leader at 1,000 nodes](keeping-the-leader.md)
 
 ## The project
@@ -194,6 +197,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [The audit of 0.5.0](audit-of-0.5.0.md)
 - [The audit of 0.7.0](audit-of-0.7.0.md)
 - [A verdict that was shown stays](shown-verdicts.md)
+- [One table of answers](one-table-of-answers.md)
 - [Twelve packages, and one name for each class](twelve-packages.md)
 - [What the design review said could go](what-could-go.md)
 - [A module for the benchmarks, and a search for dead code](a-smaller-product.md)

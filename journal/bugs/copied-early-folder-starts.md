@@ -11,3 +11,4 @@ A limit of 0.7.0 that a reviewer, which is a model, showed to be avoidable. The 
 
 **Tests whose expectation changed.** Most members' folders being empty at such an upgrade now waits too, as the promises say. Three cases of `UnknownPastTest` relied on the start, and now recover first.
 `OtherReleaseTest` now marks the copy that it plants, as the earlier release would have.
+The case `ops-later-disk-ignored-after-new-secret` restores a backup of 0.3.0 without `catalog recover`, which is this bug, so its set-up now fails. A variant with that step passes.

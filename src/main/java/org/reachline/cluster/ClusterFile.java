@@ -40,14 +40,17 @@ public record ClusterFile(
 
         @JsonProperty("cluster_id") @JsonInclude(JsonInclude.Include.NON_EMPTY)
         String clusterId) {
-    private static final int VERSION = 1;
+    /** That of a file with a cluster's id. Any other keeps the first, which earlier releases can read. */
+    private static final int VERSION = 2;
+
+    private static final int FIRST_VERSION = 1;
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
             .build();
 
     public ClusterFile {
-        checkArgument(version == VERSION, "version %s is not supported", version);
+        checkArgument(version == FIRST_VERSION || version == VERSION, "version %s is not supported", version);
         checkArgument(!catalog.isEmpty(), "a cluster needs at least one catalog member");
         checkArgument(
                 catalog.stream().map(Peer::name).distinct().count() == catalog.size(),
@@ -135,6 +138,6 @@ public record ClusterFile(
 
     /** Returns the file for a client that has a token, and nothing with which to join or pose as a node. */
     public ClusterFile forClient(String token) {
-        return new ClusterFile(version, catalog, credentials.forClient(token), catalogId, "");
+        return new ClusterFile(FIRST_VERSION, catalog, credentials.forClient(token), catalogId, "");
     }
 }

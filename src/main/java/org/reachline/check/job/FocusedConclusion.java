@@ -57,6 +57,7 @@ final class FocusedConclusion {
                 agenda,
                 properties,
                 agenda.counterexamples(found),
+                found,
                 answers,
                 exchanged.verdicts(),
                 neverEntered,

@@ -416,7 +416,8 @@ final class JobDriver implements Job {
             return inTimeLeft(this::complete);
         }
         Map<Goal, Counterexample> found = inTimeLeft(() -> tasks.agenda().counterexamples(findings));
-        partial = tasks.isBeyondLimits(error) ? null : PartialCount.atLimit(tasks.agenda(), properties, found);
+        partial =
+                tasks.isBeyondLimits(error) ? null : PartialCount.atLimit(tasks.agenda(), properties, found, findings);
         return new Result.Unanswered(label.model(), label.job(), Status.FAILED, error, List.copyOf(found.values()));
     }
 

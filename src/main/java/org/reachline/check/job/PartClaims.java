@@ -207,7 +207,7 @@ final class PartClaims {
     }
 
     /** Returns the same verdicts, with traces that begin in the initial state. */
-    Map<Integer, Verdict> routed(Map<Integer, Verdict> verdicts, Function<List<Integer>, Routes> routesTo) {
+    <K> Map<K, Verdict> routed(Map<K, Verdict> verdicts, Function<List<Integer>, Routes> routesTo) {
         Map<Integer, Witness> lastExits = lastExits(verdicts.values().stream(), routesTo);
         return Maps.transformValues(verdicts, verdict -> fromInitialState(verdict, lastExits));
     }

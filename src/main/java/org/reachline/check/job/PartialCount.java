@@ -1,10 +1,12 @@
 package org.reachline.check.job;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.reachline.check.Counterexample;
@@ -21,7 +23,7 @@ import org.reachline.platform.concurrent.Interruption;
 /**
  * What a count has established that has met a limit, or has had a {@link CountFocus}. Its driver has ended, and one thread uses it.
  *
- * @param found the findings that it has replayed
+ * @param found the findings that it has replayed, and {@code witnesses} their paths from their entries
  * @param answers each covers all states of its configurations
  * @param exchanged the verdicts on claims about the whole graph that several tasks have judged together, by their indexes
  * @param neverEntered configurations that are in no answer, since no run leads there
@@ -31,13 +33,16 @@ record PartialCount(
         TaskPlan agenda,
         BuiltInProperties builtIn,
         Map<Goal, Counterexample> found,
+        List<Witness> witnesses,
         List<PartAnswer> answers,
         Map<Integer, Verdict> exchanged,
         Set<Integer> neverEntered,
         boolean metNoLimit) {
 
-    static PartialCount atLimit(TaskPlan agenda, BuiltInProperties builtIn, Map<Goal, Counterexample> found) {
-        return new PartialCount(agenda, builtIn, found, agenda.answersOfWholeGroups(), Map.of(), Set.of(), false);
+    static PartialCount atLimit(
+            TaskPlan agenda, BuiltInProperties builtIn, Map<Goal, Counterexample> found, List<Witness> witnesses) {
+        return new PartialCount(
+                agenda, builtIn, found, witnesses, agenda.answersOfWholeGroups(), Map.of(), Set.of(), false);
     }
 
     /** Returns the counts of the configurations whose states are all known. */
@@ -68,14 +73,35 @@ record PartialCount(
         });
         rulings.postTo(board);
         shares().forEach((configuration, share) -> postNet(board, configuration, share));
-        Interruption.untilInterrupted(() -> agenda.routed(verdicts).forEach((property, verdict) -> {
+        Map<Question, Verdict> failures = tracedFindings(board);
+        verdicts.forEach((property, verdict) -> failures.put(new Question.PropertyHolds(property), verdict));
+        Interruption.untilInterrupted(() -> agenda.routed(failures).forEach((question, verdict) -> {
             Verdict.Trace trace = verdict.trace();
             if (!verdict.holds() && trace != null && trace.path() == Witness.Path.WHOLE) {
-                board.fail(
-                        new Question.PropertyHolds(property),
-                        new Ruling.Failed(CountRulings.HOW, trace.moves(), trace.loop()));
+                board.fail(question, new Ruling.Failed(CountRulings.HOW, trace.moves(), trace.loop()));
             }
         }));
+    }
+
+    /** The board needs their moves, since it is all that a later driver or a cancelled job has. */
+    private Map<Question, Verdict> tracedFindings(Board board) {
+        Map<Goal, Witness> shortest = witnesses.stream()
+                .filter(witness -> !witness.traceLeftOut()
+                        && found.containsKey(witness.goal())
+                        && found.get(witness.goal()).traceLeftOut() == null)
+                .collect(Collectors.toMap(
+                        Witness::goal,
+                        witness -> witness,
+                        BinaryOperator.minBy(Comparator.comparingInt(
+                                witness -> witness.moves().size()))));
+        Map<Question, Verdict> failures = new HashMap<>();
+        for (Question question : board.questions().all()) {
+            builtIn.goalOf(question)
+                    .map(shortest::get)
+                    .map(path -> new Verdict.Trace(path.entry(), path.moves(), Verdict.Trace.NO_LOOP, path.path()))
+                    .ifPresent(trace -> failures.put(question, new Verdict(false, null, null, trace)));
+        }
+        return failures;
     }
 
     private boolean isJudged(ClaimScope scope) {

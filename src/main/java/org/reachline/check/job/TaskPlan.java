@@ -212,7 +212,7 @@ final class TaskPlan {
     }
 
     /** Returns the same verdicts, with traces that begin in the initial state. */
-    Map<Integer, Verdict> routed(Map<Integer, Verdict> verdicts) {
+    <K> Map<K, Verdict> routed(Map<K, Verdict> verdicts) {
         return claims.routed(verdicts, confirmations::routesTo);
     }
 

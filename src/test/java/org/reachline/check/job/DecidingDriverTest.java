@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.Answer;
+import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Job;
@@ -571,12 +572,26 @@ class DecidingDriverTest {
             return run;
         };
 
-        assertThat(startImpatiently(text, VERDICTS_ONLY, onlyOneTask, allButTheInvariant)
-                        .result())
+        List<Counterexample> shown = new CopyOnWriteArrayList<>();
+        DecidingDriver driver = new DecidingDriver(
+                JobLabel.of("model", "job", Duration.ZERO),
+                parse(text),
+                VERDICTS_ONLY,
+                runner(Store.NONE, onlyOneTask, allButTheInvariant),
+                Runnable::run,
+                (_, news) -> shown.addAll(news.found()),
+                Duration.ofSeconds(1));
+        driver.start();
+
+        assertThat(driver.result())
                 .succeedsWithin(Duration.ofMinutes(1))
                 .satisfies(result -> assertThat(Findings.of(result))
                         .extracting(Finding::name)
                         .contains("Day.press.single"));
+        assertThat(shown)
+                .as("what a cancel or a later driver would have")
+                .singleElement()
+                .satisfies(path -> assertThat(path.trace()).isNotEmpty());
     }
 
     private static Decider passingTheInvariant() {

@@ -66,3 +66,10 @@ Only a write or a sync that has ended counts, and a sync only if two in a row we
 
 **A wrong guess** was that the calls' timeouts were all. With them mended, a stand-in still never joined at 4 s: Ratis gave it up after 20 s, while it was opening its copy.
 And at 7 s each new leader called its own disk hung, since its first write takes five syncs.
+
+Three members and a worker on real processes, with every sync of all four delayed. One run each, on a busy machine. No job or token was lost.
+
+| Each sync takes | A submission | 503 of 9 | A new leader | A stand-in | The member has its place back | A cold start |
+|---|---|---|---|---|---|---|
+| 4 s | 4 to 8 s | 0 | 45 s | 205 s | 225 s | 176 s |
+| 7 s | 11 to 14 s | The first 2 | 71 s | 319 s | 378 s | 321 s |

@@ -28,6 +28,8 @@ A second change of members waits until a majority has stored the list of the fir
 An acknowledged write is thus on a member that answers. That member counts only with its birthmark, and if its copy can be read to the end that it had acknowledged. The best log among them then has every acknowledged write.
 A later group that had a leader was seeded on a majority too, so one of them has its copy.
 
+**That argument had three holes**, which a tester [found on real processes](bugs/tcatalog-doubtful-members-count.md), and which no torture had met. Each took something that is harmless beside all members for proof beside a majority.
+
 ## Where this departs from the design that was ordered
 
 | Ordered | Built | Why |
@@ -43,7 +45,7 @@ A later group that had a leader was seeded on a majority too, so one of them has
 ## If the word is wrong
 
 The new group's serial leaps by 2^32, so the absent member's copy never outranks it. The seed notes how far its source went.
-If a copy that turns up later knew a write beyond that to be committed, the merge first notes a gap, which ends all tokens.
+If a copy of the same catalog that turns up later knew a write beyond that to be committed, the merge first notes a gap, which ends all tokens.
 Entries that were never committed end nothing: an absent leader often has some, and the word is then right. A revocation among them is merged all the same.
 
 ## Who is named

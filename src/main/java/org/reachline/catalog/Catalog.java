@@ -50,9 +50,10 @@ public interface Catalog {
      * The nodes in session with the leader, members or not.
      *
      * @param well those that could keep a copy of the catalog
+     * @param spared those that could too, but are slow or drained. None of them stands in, but a named member gets its place back.
      * @param leaving the names of those that are being stopped or drained
      */
-    record Workers(List<Peer> well, Set<String> leaving) {}
+    record Workers(List<Peer> well, List<Peer> spared, Set<String> leaving) {}
 
     /** One unbroken period of leadership. Once it has ended, or a write has failed, all its futures fail. */
     interface Lead {

@@ -106,7 +106,12 @@ record Founding(Transport transport, Roster roster, String certificate, Census c
         if (Claims.dispute(source.held(), currentCopies(replies))) {
             return new Outcome(Outcome.Kind.REFUSED, Claims.SEVERAL_CLUSTERS);
         }
-        if (lacksMember() ? !isWholeUnlessRestored(source.held(), replies) : mayLackWrites(source.held(), replies)) {
+        if (lacksMember() && !isWholeUnlessRestored(source.held(), replies)) {
+            return new Outcome(
+                    Outcome.Kind.MAY_LACK_WRITES,
+                    "The members that answer may lack its last jobs, since a folder is damaged, new or out of date. Start more members, or run 'catalog recover' without the option");
+        }
+        if (!lacksMember() && mayLackWrites(source.held(), replies)) {
             return new Outcome(
                     Outcome.Kind.MAY_LACK_WRITES,
                     "The catalog may lack its last jobs, since most members have an empty, copied or restored folder. Put their own disks back, or run 'catalog recover' to go on from these");
@@ -114,15 +119,21 @@ record Founding(Transport transport, Roster roster, String certificate, Census c
         return start(group, source, replies);
     }
 
-    /** Tells whether a member still has all that it has acknowledged, unless an image of its whole disk was put back. */
-    static boolean hasItsOwnCopy(CatalogRequest.Read.Reply member) {
+    /**
+     * Tells whether a member still has all that it has acknowledged, unless an image of its whole disk was put back.
+     *
+     * @param sourceSerial that of the best copy's group. A later seed is passed over as a source, and may stand where the member's disk was lost.
+     */
+    static boolean hasItsOwnCopy(CatalogRequest.Read.Reply member, long sourceSerial) {
         // It may have begun to catch up in a later group.
         return member.copies().stream()
-                .filter(Holding::vouched)
+                .filter(own -> own.vouched() && !own.copy().ragged())
                 .map(own -> own.copy().group().serial())
+                .filter(serial -> serial <= sourceSerial)
                 .anyMatch(serial -> member.copies().stream()
                         .map(Holding::copy)
-                        .allMatch(copy -> copy.intact() || copy.group().serial() <= serial));
+                        .allMatch(copy -> (copy.intact() && !copy.ragged())
+                                || copy.group().serial() <= serial));
     }
 
     private Optional<Candidate> bestIn(Map<Peer, CatalogRequest.Read.Reply> replies) {
@@ -215,14 +226,17 @@ record Founding(Transport transport, Roster roster, String certificate, Census c
 
     /**
      * An acknowledged write lies on a majority of the list's members, or of those that differ from them by one. Either shares a member with any
-     * majority of the list.
+     * majority of the list. That holds unless damage has taken a later list from a member, which its table then shows.
      */
     private boolean isWholeUnlessRestored(Holding source, Map<Peer, CatalogRequest.Read.Reply> replies) {
+        Appointments noted = source.copy().appointments();
         return !source.isOfOtherCatalogThan(roster)
+                && (noted == null || !noted.showsLostListAfter(roster))
                 && !HistoryGaps.isShownBy(source.copy(), roster, replies)
                 && roster.group()
                         .hasMajority(member -> Stream.ofNullable(replies.get(Group.addressOf(member)))
-                                .anyMatch(Founding::hasItsOwnCopy));
+                                .anyMatch(reply -> hasItsOwnCopy(
+                                        reply, source.copy().group().serial())));
     }
 
     /**

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.protocol.Appointments;
 import org.reachline.catalog.protocol.CatalogRequest;
@@ -170,27 +171,31 @@ final class Healer {
     }
 
     private void step(Catalog.Workers latest) throws IOException {
-        wellFor.keySet().retainAll(Set.copyOf(latest.well()));
-        latest.well().forEach(worker -> wellFor.computeIfAbsent(worker, _ -> Stopwatch.createStarted()));
         Optional<Group> settled = settledMembers();
         Group members = settled.orElseGet(replica::members);
-        MemberPlan plan = planFor(members, latest);
+        Appointments appointments = appointmentsAmong(members);
+        List<Peer> well = Stream.concat(
+                        latest.well().stream(),
+                        latest.spared().stream().filter(node -> appointments.hasDisplaced(node.name())))
+                .toList();
+        wellFor.keySet().retainAll(Set.copyOf(well));
+        well.forEach(worker -> wellFor.computeIfAbsent(worker, _ -> Stopwatch.createStarted()));
+        MemberPlan plan = planFor(members, appointments, latest);
         isHandingOver = plan.awaitsHandOver() || (isHandingOver && (settled.isEmpty() || !isListStored(members)));
         mayStop.keySet().retainAll(latest.leaving());
-        for (String name : Sets.intersection(
-                        latest.leaving(), Sets.union(plan.appointments().appointed(), mayStop.keySet()))
+        for (String name : Sets.intersection(latest.leaving(), Sets.union(appointments.appointed(), mayStop.keySet()))
                 .immutableCopy()) {
             mayStop.put(name, !isHandingOver && (members.member(name).isEmpty() || plan.outlastsThoseLeaving()));
         }
         if (settled.isPresent()) {
-            Optional<Peer> change = plan.next(worker -> isProven(worker) && hasRoom(worker, plan.appointments()));
+            Optional<Peer> change = plan.next(worker -> isProven(worker) && hasRoom(worker, appointments));
             if (change.isPresent()) {
-                make(change.get(), members, plan.appointments());
+                make(change.get(), members, appointments);
             }
         }
     }
 
-    private MemberPlan planFor(Group members, Catalog.Workers latest) {
+    private MemberPlan planFor(Group members, Appointments appointments, Catalog.Workers latest) {
         Map<String, Peer> inSession = Maps.uniqueIndex(latest.well(), Peer::name);
         Duration patience = electionTimeout.multipliedBy(TIMEOUTS_UNTIL_GONE);
         return new MemberPlan(
@@ -198,7 +203,7 @@ final class Healer {
                 new Group(members.members().stream()
                         .map(member -> inSession.getOrDefault(member.name(), member))
                         .toList()),
-                appointmentsAmong(members),
+                appointments,
                 transport.self().name(),
                 namesOf(members, name -> !replica.hears(name)),
                 namesOf(

@@ -70,7 +70,7 @@ final class HeldCopy {
     }
 
     Salvage salvage() throws IOException {
-        return Salvage.of(copy, label.group());
+        return Salvage.of(copy, label);
     }
 
     Copy copy() {

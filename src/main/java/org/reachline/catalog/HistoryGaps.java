@@ -40,7 +40,15 @@ public final class HistoryGaps {
     private static final String VOUCHED = "catalog/vouched-for/";
 
     /** The group with this serial was founded on a source, and all earlier ones were to have acknowledged no more than that held. */
-    record Vouched(Reach source, long serial) {}
+    record Vouched(Roster list, Reach source, long serial) {
+        /** Serials order only the groups of one catalog. */
+        boolean isRefutedBy(Salvage.Extent copy) {
+            return list.isAkinTo(copy.list())
+                    && list.hasIdOf(copy.list())
+                    && copy.reach().isBeyond(source)
+                    && copy.reach().group().serial() < serial;
+        }
+    }
 
     private HistoryGaps() {}
 
@@ -62,13 +70,11 @@ public final class HistoryGaps {
         SortedMap<String, byte[]> notes = lead.scan(VOUCHED);
         Optional<byte[]> shown = notes.isEmpty() ? Optional.empty() : leftover.readIfWhole(Salvage.ACKNOWLEDGED);
         Map<String, byte[]> gaps = new HashMap<>();
-        shown.map(bytes -> Cbor.read(bytes, Reach.class))
-                .ifPresent(reach -> notes.forEach((key, value) -> {
+        shown.map(bytes -> Cbor.read(bytes, Salvage.Extent.class))
+                .ifPresent(extent -> notes.forEach((key, value) -> {
                     Vouched note = Cbor.read(value, Vouched.class);
                     String gap = PREFIX + key.substring(VOUCHED.length());
-                    if (reach.isBeyond(note.source())
-                            && reach.group().serial() < note.serial()
-                            && lead.get(gap).isEmpty()) {
+                    if (note.isRefutedBy(extent) && lead.get(gap).isEmpty()) {
                         gaps.put(gap, new byte[1]);
                     }
                 }));
@@ -121,6 +127,7 @@ public final class HistoryGaps {
                 Map.of(
                         VOUCHED + start.group().asUuid(),
                         Cbor.write(new Vouched(
+                                start.roster(),
                                 new Reach(source.group(), source.last(), source.changedAtMillis()),
                                 start.group().serial())));
         };

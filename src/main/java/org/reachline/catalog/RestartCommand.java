@@ -135,7 +135,7 @@ final class RestartCommand {
                 .sendToAll(transport, census.answers().keySet(), READ_TIMEOUT);
         List<Peer> sound = roster.group().members().stream()
                 .filter(member -> Stream.ofNullable(replies.get(Group.addressOf(member)))
-                        .anyMatch(reply -> Founding.hasItsOwnCopy(reply)
+                        .anyMatch(reply -> Founding.hasItsOwnCopy(reply, Long.MAX_VALUE)
                                 || reply.copies().stream()
                                         .anyMatch(held -> held.copy().condition() == CopySummary.Condition.RUNNING)))
                 .toList();

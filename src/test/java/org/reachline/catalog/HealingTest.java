@@ -102,6 +102,30 @@ class HealingTest {
     }
 
     @Test
+    void aNamedMemberGetsItsPlaceBackThoughItIsDrained() throws IOException {
+        try (TestGroup group = withStandInForA()) {
+            group.leaving.add("a");
+
+            group.start("a");
+
+            group.awaitMembers("a", "b", "c");
+        }
+    }
+
+    @Test
+    void membersThatHaveLostTheirLastListDoNotStartOnTheOperatorsWord() throws IOException {
+        try (TestGroup group = withStandInForA()) {
+            group.stop("b");
+            group.put("later", "acknowledged");
+            group.cutPower();
+            TestGroup.flipByte(group.folder("b").resolve("members"), 20);
+            group.start(List.of("a", "b"));
+
+            assertThatThrownBy(group.admin()::restart).hasMessageContaining("may lack its last jobs");
+        }
+    }
+
+    @Test
     void aColdStartWithoutTheStandInNeedsOnlyTheOperatorsWord() throws Exception {
         try (TestGroup group = withStandInForA()) {
             group.cutPower();

@@ -3,6 +3,7 @@ package org.reachline.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +15,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.testing.MemoryNetwork;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -114,13 +117,24 @@ class HealingTortureTest {
         });
     }
 
-    /** The command may refuse only if the absent node is one of just two members. */
+    /** The command may refuse only if the absent node is one of just two members, or the cut has torn a write. */
     private static void restartWithoutOne(TestGroup group, List<String> shuffled) throws Exception {
         cutPower(group, shuffled, shuffled.getFirst(), List.of());
         try {
             group.admin().restart();
         } catch (IOException refusal) {
-            assertThat(refusal).hasMessageFindingMatch("needs most of the members \\[., .]");
+            boolean isTorn = new CatalogRequest.Read(null)
+                            .sendToAll(
+                                    group.network.join("operator"),
+                                    Lists.transform(shuffled, MemoryNetwork::peer),
+                                    Duration.ofSeconds(5))
+                            .values()
+                            .stream()
+                            .flatMap(reply -> reply.copies().stream())
+                            .anyMatch(held -> held.copy().ragged());
+            if (!isTorn) {
+                assertThat(refusal).hasMessageFindingMatch("needs most of the members \\[., .]");
+            }
         }
     }
 

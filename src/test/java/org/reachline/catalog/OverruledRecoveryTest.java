@@ -52,7 +52,7 @@ class OverruledRecoveryTest {
     private static Holding holding(GroupId group, Roster list) {
         Position last = new Position(1, 100);
         return new Holding(
-                new CopySummary(group, CopySummary.Condition.READ, true, last, last, 1, 1, 1, Set.of(), null),
+                new CopySummary(group, CopySummary.Condition.READ, true, false, last, last, 1, 1, 1, Set.of(), null),
                 list,
                 true);
     }

@@ -7,14 +7,18 @@ import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.Seed;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
@@ -153,6 +157,71 @@ class PowerCutTest {
 
             assertThatThrownBy(group.admin()::restart).hasMessageContainingAll("nothing was changed", "only [a]");
             assertThat(group.leads()).isEmpty();
+        }
+    }
+
+    @Test
+    void aLogWhoseLastWriteIsDamagedDoesNotCountThoughItsMarkIsLost() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.stop("a");
+            group.put("job", "acknowledged");
+            group.cutPower();
+            CopyFiles.damage(group, "b", "acknowledged");
+            for (Path file : group.files("b")) {
+                if (file.getFileName().toString().startsWith("acknowledged-")) {
+                    Files.delete(file);
+                }
+            }
+            group.start(List.of("a", "b"));
+
+            assertThatThrownBy(group.admin()::restart).hasMessageContaining("only [a]");
+        }
+    }
+
+    @Test
+    void aSeedOnAnEmptiedDiskDoesNotVouchForAnEarlierCopy() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            Roster list = await(() -> group.standing("b")).roster();
+            group.stop("a");
+            group.put("link/0", "acknowledged");
+            group.cutPower();
+            group.wipe("b");
+            CatalogFolder seeded = new CatalogFolder(group.folder("b"));
+            seeded.marks().add(seeded.create(CopyLabel.ofRun(new GroupId(9, 9), list), Seed::writeEmpty));
+            group.start(List.of("a", "b"));
+
+            assertThatThrownBy(group.admin()::restart).hasMessageContaining("may lack its last jobs");
+        }
+    }
+
+    @Test
+    void aCopyFromBeforeARestoreDoesNotContradictTheOperator() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "acknowledged");
+            group.awaitAllCaughtUp();
+            group.cutPower();
+            group.backUp("a");
+            for (int start = 0; start < 2; start++) {
+                group.start(group.names);
+                group.put("job", "acknowledged");
+                group.put("later", "acknowledged");
+                group.awaitAllCaughtUp();
+                group.cutPower();
+            }
+            TestGroup.copy(group.folder("b"), group.folder("w"));
+            group.restore("a");
+            group.startFromTheCopyOf("a");
+            group.cutPower();
+            group.start(List.of("a", "b"));
+            group.admin().restart();
+            Set<String> before = Set.copyOf(group.gaps());
+
+            group.start("w");
+
+            awaitTrue(() -> group.get("job").equals("acknowledged"));
+            assertThat(group.gaps()).isEqualTo(before);
         }
     }
 

@@ -137,7 +137,17 @@ class SeatTest {
 
     private static CatalogRequest.Start start() {
         CopySummary source = new CopySummary(
-                GroupId.NONE, CopySummary.Condition.READ, true, Position.NONE, Position.NONE, 0, 0, 0, Set.of(), null);
+                GroupId.NONE,
+                CopySummary.Condition.READ,
+                true,
+                false,
+                Position.NONE,
+                Position.NONE,
+                0,
+                0,
+                0,
+                Set.of(),
+                null);
         return new CatalogRequest.Start(GROUP, LIST, 1, peer("a"), source, CatalogRequest.Start.Past.WHOLE);
     }
 }

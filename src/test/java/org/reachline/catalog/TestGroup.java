@@ -52,7 +52,7 @@ final class TestGroup implements AutoCloseable {
     final MemoryNetwork network = new MemoryNetwork();
     final List<String> names;
 
-    /** The nodes that the leader takes to be stopping. */
+    /** The nodes that the leader takes to be drained. */
     final Set<String> leaving = ConcurrentHashMap.newKeySet();
 
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
@@ -193,7 +193,12 @@ final class TestGroup implements AutoCloseable {
                             .filter(name -> !leaving.contains(name))
                             .map(MemoryNetwork::peer)
                             .toList();
-                    leads().values().forEach(lead -> lead.noteWorkers(new Catalog.Workers(well, Set.copyOf(leaving))));
+                    List<Peer> drained = runningNames().stream()
+                            .filter(leaving::contains)
+                            .map(MemoryNetwork::peer)
+                            .toList();
+                    leads().values()
+                            .forEach(lead -> lead.noteWorkers(new Catalog.Workers(well, drained, Set.copyOf(leaving))));
                 },
                 0,
                 50,

@@ -65,6 +65,19 @@ public record Appointments(
         return wanted == null || !wanted.isSameAs(listed);
     }
 
+    /** Tells whether the members have changed more than once since a list. No second change begins until a majority has stored the next list. */
+    public boolean showsLostListAfter(Roster list) {
+        Set<String> listed = Set.copyOf(list.group().names());
+        long changes = wanted == null
+                ? Sets.difference(appointed, listed).size()
+                        + displaced.stream()
+                                .map(Peer::name)
+                                .filter(listed::contains)
+                                .count()
+                : Sets.symmetricDifference(listed, Set.copyOf(wanted.names())).size();
+        return changes > 1 && catalogId.equals(list.lineage().id());
+    }
+
     public boolean hasAppointed(Peer node) {
         return appointed.contains(node.name());
     }

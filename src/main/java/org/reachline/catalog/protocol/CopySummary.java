@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What a copy holds.
  *
  * @param intact whether it was read to its end, and nothing shows that it once held more
+ * @param ragged whether its log ends in bytes that are no entry. A crash may have torn a write, or damage may have hit the last one.
  * @param last the end of the part of its log that can be read
  * @param acknowledged the last write that it knew to be committed, even if its log has since lost that
  * @param digest of its keys and values. Other nodes borrow it by this.
@@ -23,6 +24,7 @@ public record CopySummary(
         GroupId group,
         Condition condition,
         boolean intact,
+        boolean ragged,
         Position last,
         Position acknowledged,
         long digest,
@@ -69,7 +71,8 @@ public record CopySummary(
     }
 
     public static CopySummary unusable(GroupId group, Position acknowledged) {
-        return new CopySummary(group, Condition.UNUSABLE, false, Position.NONE, acknowledged, 0, 0, 0, Set.of(), null);
+        return new CopySummary(
+                group, Condition.UNUSABLE, false, false, Position.NONE, acknowledged, 0, 0, 0, Set.of(), null);
     }
 
     public boolean hasHadLeader() {

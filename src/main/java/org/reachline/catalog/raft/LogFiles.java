@@ -17,8 +17,15 @@ import org.reachline.platform.store.Folders;
  * @param dropped the files from the first gap or damage on that add no entry
  * @param end the last entry before any gap or damage, or else the snapshot's
  * @param formerIndex how far the files' names show that the log once went
+ * @param ragged whether a file that was read has more than its sound entries
  */
-record LogFiles(List<SegmentFile> covered, List<Kept> kept, List<SegmentFile> dropped, Position end, long formerIndex) {
+record LogFiles(
+        List<SegmentFile> covered,
+        List<Kept> kept,
+        List<SegmentFile> dropped,
+        Position end,
+        long formerIndex,
+        boolean ragged) {
     /** A file, and its last sound entry. */
     record Kept(SegmentFile file, Position end) {
         /** Passes on what a second read of the file gave. */
@@ -40,6 +47,7 @@ record LogFiles(List<SegmentFile> covered, List<Kept> kept, List<SegmentFile> dr
         List<SegmentFile> dropped = new ArrayList<>();
         Position end = snapshot;
         long formerIndex = snapshot.index();
+        boolean ragged = false;
         for (SegmentFile file : list(folder)) {
             formerIndex = Math.max(formerIndex, file.isOpen() ? file.first() - 1 : file.last());
             boolean follows = kept.isEmpty() ? file.first() <= end.index() + 1 : file.first() == end.index() + 1;
@@ -47,7 +55,12 @@ record LogFiles(List<SegmentFile> covered, List<Kept> kept, List<SegmentFile> dr
                 covered.add(file);
                 continue;
             }
-            Position sound = follows ? reader.read(file).end() : Position.NONE;
+            Position sound = Position.NONE;
+            if (follows) {
+                SegmentFile.Contents contents = reader.read(file);
+                sound = contents.end();
+                ragged |= contents.isRagged();
+            }
             Optional<Kept> part = Optional.empty();
             if (sound.index() > end.index()) {
                 part = Optional.of(new Kept(file, sound));
@@ -61,7 +74,7 @@ record LogFiles(List<SegmentFile> covered, List<Kept> kept, List<SegmentFile> dr
                 dropped.add(file);
             }
         }
-        return new LogFiles(covered, kept, dropped, end, formerIndex);
+        return new LogFiles(covered, kept, dropped, end, formerIndex, ragged);
     }
 
     /** Returns the entries of a file that continue the snapshot, if only damage that the snapshot covers hides them. */

@@ -148,6 +148,7 @@ public final class Replica implements AutoCloseable {
                 group,
                 CopySummary.Condition.RUNNING,
                 false,
+                false,
                 last(),
                 Position.NONE,
                 0,

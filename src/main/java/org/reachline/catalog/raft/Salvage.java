@@ -10,6 +10,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Table;
@@ -17,6 +18,7 @@ import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.store.Cbor;
 
 /**
@@ -30,16 +32,19 @@ public record Salvage(Table table, boolean whole) {
     /** Is in the table unless the copy is whole. */
     public static final String INCOMPLETE = "catalog/incomplete";
 
-    /** Has the {@link Reach} of the writes that the copy knew to be committed, if there are any. */
+    /** Has the copy's {@link Extent}, if it knew any write to be committed. */
     public static final String ACKNOWLEDGED = "catalog/acknowledged";
 
-    public static Salvage of(Copy copy, GroupId group) throws IOException {
-        Salvage found = read(copy, group);
+    /** How far the committed writes of a list's catalog went. */
+    public record Extent(Roster list, Reach reach) {}
+
+    public static Salvage of(Copy copy, CopyLabel label) throws IOException {
+        Salvage found = read(copy, label.group());
         Position mark = copy.readWatermark().position();
         if (mark.index() > Position.SEED_INDEX) {
             long changedAtMillis = found.table.changedAtMillis();
-            byte[] reach = Cbor.write(new Reach(group, mark, changedAtMillis));
-            found.table.apply(Changes.encode(Map.of(ACKNOWLEDGED, reach), Set.of()), changedAtMillis);
+            byte[] extent = Cbor.write(new Extent(label.roster(), new Reach(label.group(), mark, changedAtMillis)));
+            found.table.apply(Changes.encode(Map.of(ACKNOWLEDGED, extent), Set.of()), changedAtMillis);
         }
         return found;
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.reachline.catalog.disk.ReadFailure;
@@ -43,6 +44,11 @@ record SegmentFile(Path path, long first, long last, boolean skipsStart) {
 
     /** A file's bytes, and the entries that lie before any damage. */
     record Contents(ByteBuffer bytes, int soundLength, List<LogEntryProto> entries) {
+        /** Tells whether anything but zeros follows the sound entries. */
+        boolean isRagged() {
+            return IntStream.range(soundLength, bytes.limit()).anyMatch(at -> bytes.get(at) != 0);
+        }
+
         Position end() {
             return entries.isEmpty()
                     ? Position.NONE

@@ -68,6 +68,7 @@ public record StoredCopy(Table table, CopySummary summary) {
                         group,
                         snapshot.equals(Position.NONE) ? CopySummary.Condition.UNUSABLE : condition,
                         condition == CopySummary.Condition.READ && !log.fallsShortOf(acknowledged),
+                        log.ragged(),
                         log.end(),
                         acknowledged,
                         table.digest(),

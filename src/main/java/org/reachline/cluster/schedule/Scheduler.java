@@ -288,6 +288,10 @@ public final class Scheduler {
                         .map(WorkerHost::peer)
                         .toList(),
                 fleet.all().stream()
+                        .filter(host -> host.hasDisk() && (host.slow || host.drained) && host.farewell.isEmpty())
+                        .map(WorkerHost::peer)
+                        .toList(),
+                fleet.all().stream()
                         .filter(WorkerHost::leaving)
                         .map(host -> host.peer().name())
                         .collect(Collectors.toSet()));

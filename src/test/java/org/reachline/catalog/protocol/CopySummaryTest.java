@@ -48,7 +48,7 @@ class CopySummaryTest {
 
     private static CopySummary copy(long serial, Condition condition, long last, long acknowledged) {
         return new CopySummary(
-                new GroupId(serial, 1), condition, true, at(last), at(acknowledged), 0, 0, 0, Set.of(), null);
+                new GroupId(serial, 1), condition, true, false, at(last), at(acknowledged), 0, 0, 0, Set.of(), null);
     }
 
     private static Position at(long index) {

@@ -21,16 +21,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.HistoryGaps;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.leftover.LocalPagedTable;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.FingerprintPage;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.ValuePage;
 import org.reachline.catalog.raft.Salvage;
 import org.reachline.cluster.Token;
 import org.reachline.cluster.leader.MemberClocks;
 import org.reachline.cluster.leader.TokenRequestHandler;
 import org.reachline.cluster.protocol.TokenService;
+import org.reachline.testing.MemoryNetwork;
 
 @Timeout(120)
 class TokenLedgerTest {
@@ -220,7 +224,10 @@ class TokenLedgerTest {
         try (TestLedger unaware = TestLedger.form(root.resolve("unaware"), LedgerLimits.DEFAULT)) {
             unaware.grant("ada", "revoked");
             Stream.of(knownGrants).forEach(grant -> unaware.grant("bob", grant));
-            unaware.merge(new LocalPagedTable(Salvage.of(copy, GroupId.NONE).table()));
+            unaware.merge(new LocalPagedTable(Salvage.of(
+                            copy,
+                            new CopyLabel(GroupId.NONE, Roster.first(new Group(List.of(MemoryNetwork.peer("a"))))))
+                    .table()));
             return Stream.of("revoked").filter(unaware::admits).toList();
         }
     }

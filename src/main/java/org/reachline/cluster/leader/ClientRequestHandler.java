@@ -330,7 +330,7 @@ public final class ClientRequestHandler {
                 ledger.contents(job).orElse(null),
                 ledger.oldContents(job).orElse(null),
                 end == null ? open : end.status(),
-                progress.orElse(Progress.NONE),
+                progress.orElseGet(() -> scheduler.progressInQueue(job.id())),
                 end,
                 ledger.endings().otherEndRecords(job).stream()
                         .map(other -> new JobSummary.OtherEnding(other.status(), other.endedMillis()))

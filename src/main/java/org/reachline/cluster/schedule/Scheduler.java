@@ -255,6 +255,12 @@ public final class Scheduler {
         return drivers.find(job).filter(drivers::underWay).map(ScheduledJob::progress);
     }
 
+    /** Returns what is left of a job's progress while it waits for a driver, which is the verdicts that it has shown. */
+    public Progress progressInQueue(String job) {
+        return Progress.NONE.withVerdicts(
+                drivers.find(job).map(one -> one.progress().verdicts()).orElse(null));
+    }
+
     /** Returns what an unfinished job has cost, once it has started. */
     public Optional<JobCost> cost(String job) {
         return drivers.find(job).filter(one -> one.drives > 0).map(one -> one.account.cost());

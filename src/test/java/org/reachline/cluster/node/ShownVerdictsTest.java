@@ -233,11 +233,11 @@ class ShownVerdictsTest {
         showPass(first, 0, 1);
         cluster.time.pass(1_000);
         cluster.nodes.forEach(SimulatedNode::crash);
-        client.mostPassesShown = 0;
+        client.fewestPassesShown = Integer.MAX_VALUE;
         cluster.nodes.forEach(SimulatedNode::restart);
         cluster.time.pass(20_000);
 
-        assertThat(client.mostPassesShown).isEqualTo(1);
+        assertThat(client.fewestPassesShown).isEqualTo(1);
     }
 
     @Test

@@ -35,6 +35,7 @@ final class SimulatedClient {
     long endedMillis;
     long mostCpuMillisShown;
     int mostPassesShown;
+    int fewestPassesShown;
     boolean cancelling;
 
     SimulatedClient(Simulation simulation, String key, String owner, CheckOptions options, List<SimulatedTask> tasks) {
@@ -104,8 +105,11 @@ final class SimulatedClient {
         Result seen = packed.unpack(Result.class);
         if (seen instanceof Result.Pending pending) {
             mostCpuMillisShown = Math.max(mostCpuMillisShown, pending.progress().cpuMillis());
-            Optional.ofNullable(pending.progress().verdicts())
-                    .ifPresent(known -> mostPassesShown = Math.max(mostPassesShown, known.passed()));
+            int passes = Optional.ofNullable(pending.progress().verdicts())
+                    .map(known -> known.passed())
+                    .orElse(0);
+            mostPassesShown = Math.max(mostPassesShown, passes);
+            fewestPassesShown = Math.min(fewestPassesShown, passes);
         }
         if (result.isPresent() && !result.get().equals(seen) && (askedAfterEnd || !(seen instanceof Result.Pending))) {
             breaches.add(job.model() + " was " + result.get() + " and then " + seen);

@@ -11,6 +11,7 @@ import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Index;
+import org.reachline.model.language.syntax.LooseTail;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Numeral;
 import org.reachline.model.language.syntax.Operand;
@@ -103,6 +104,11 @@ record Bindings(Site site, @Nullable Variable innermost) implements Scope {
     @Override
     public void noteVariableInFormula(Name variable) {
         site.variablesInFormulas.putIfAbsent(variable.text(), variable);
+    }
+
+    @Override
+    public void noteDropped(LooseTail part) {
+        site.model.idleLines.noteDropped(part);
     }
 
     @Override

@@ -9,10 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.reachline.model.Location;
+import org.reachline.model.language.syntax.LooseTail;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.text.IdleLine;
 
-/** Finds the modes, switch statements and ranges that come to nothing wherever they are written out. Not thread-safe. */
+/** Finds the modes, switch statements and ranges that come to nothing wherever they are written out, and the parts of formulas that are dropped. Not thread-safe. */
 final class IdleLines {
     private final Map<Location, IdleLine> suspects = new LinkedHashMap<>();
     private final Set<Location> effective = new HashSet<>();
@@ -26,6 +27,18 @@ final class IdleLines {
                         statement.location(),
                         "switch %s makes no switch, since no two configurations fit its sides"
                                 .formatted(statement.text())));
+    }
+
+    /** It is lost there, whatever becomes of it elsewhere. */
+    void noteDropped(LooseTail part) {
+        note(
+                part.location(),
+                false,
+                () -> new IdleLine(
+                        part.joiner() + " " + part.text(),
+                        part.location(),
+                        "what follows this '%2$s' belongs to the '%1$s' before it, and is dropped where that has no values; put the '%1$s' in parentheses"
+                                .formatted(part.quantifier(), part.joiner())));
     }
 
     /** Tells of one writing out of the text at a location. */

@@ -55,9 +55,9 @@ record ExpressionParser(Tokens tokens) {
             return inner;
         }
         if (Lookahead.atQuantifier(tokens)) {
-            boolean needsAll = tokens.take().is("all");
+            boolean needsAll = tokens.at("all");
             return new LoopParser(tokens)
-                    .quantified(() -> implication(depth + 1))
+                    .quantifiedFormula(() -> implication(depth + 1))
                     .map(parts -> Expression.junction(needsAll, parts, start));
         }
         return atom(this::term, depth);

@@ -45,9 +45,9 @@ record GuardParser(Tokens tokens) {
             return inner;
         }
         if (Lookahead.atQuantifier(tokens)) {
-            boolean needsAll = tokens.take().is("all") == positive;
+            boolean needsAll = tokens.at("all") == positive;
             return new LoopParser(tokens)
-                    .quantified(() -> disjunction(positive, depth + 1))
+                    .quantifiedFormula(() -> disjunction(positive, depth + 1))
                     .map(parts -> Member.Junction.of(needsAll, parts));
         }
         return test(positive, depth);

@@ -1,8 +1,10 @@
 package org.reachline.model.language.syntax;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.reachline.model.Formula;
 import org.reachline.model.Location;
@@ -82,6 +84,19 @@ record LoopParser(Tokens tokens) {
         return scope -> loop.turns(scope, length).stream()
                 .map(turn -> body.in(turn.scope()))
                 .toList();
+    }
+
+    /** Reads {@code all} or {@code any} with a formula, which reaches as far as it can. */
+    <T> Template<List<T>> quantifiedFormula(Supplier<Template<T>> bodyParser) {
+        SourceToken word = tokens.take();
+        List<SourceToken> text = new ArrayList<>();
+        Template<List<T>> parts = tokens.recording(text, () -> quantified(bodyParser));
+        Optional<LooseTail> tail = LooseTail.of(word, text);
+        return scope -> {
+            List<T> turns = parts.in(scope);
+            tail.filter(_ -> turns.isEmpty()).ifPresent(scope::noteDropped);
+            return turns;
+        };
     }
 
     /** A body in braces, and the scopes in which it is read: one for each turn of a loop, and one or none after {@code if}. */

@@ -218,9 +218,9 @@ public final class PropertyParser {
             return inner;
         }
         if (Lookahead.atQuantifier(tokens)) {
-            boolean needsAll = tokens.take().is("all");
+            boolean needsAll = tokens.at("all");
             return new LoopParser(tokens)
-                    .quantified(() -> implication(depth + 1))
+                    .quantifiedFormula(() -> implication(depth + 1))
                     .map(parts -> junction(needsAll, parts, start));
         }
         for (Operator prefix : PREFIXES) {

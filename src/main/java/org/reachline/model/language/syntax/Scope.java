@@ -27,6 +27,9 @@ public interface Scope {
     /** Tells that a formula has read a name as a loop variable, which is a mistake if a place has that name too. */
     void noteVariableInFormula(Name variable);
 
+    /** Tells of a part of a formula that an empty loop has taken with it. */
+    void noteDropped(LooseTail part);
+
     /** Returns the values of an enumeration, a named range or a mode, if the name is one. */
     Optional<List<Index>> valuesOf(Name type);
 

@@ -31,6 +31,9 @@ final class Tokens {
     /** Receives each name that is taken, unless it is null. */
     private @Nullable Set<String> nameCollector;
 
+    /** Receives each token that is taken, unless it is null. */
+    private @Nullable List<SourceToken> recorder;
+
     Tokens(String file, byte[] bytes) {
         lexer = new Lexer(file, bytes);
         current = lexer.next();
@@ -94,6 +97,18 @@ final class Tokens {
         return parsed;
     }
 
+    /** Parses something, and adds its tokens to a list. */
+    <T> T recording(List<SourceToken> tokens, Supplier<T> parser) {
+        List<SourceToken> outer = recorder;
+        recorder = tokens;
+        T parsed = parser.get();
+        recorder = outer;
+        if (outer != null) {
+            outer.addAll(tokens);
+        }
+        return parsed;
+    }
+
     /** Whether the bracket or parenthesis that opens here has such a token inside it. */
     boolean encloses(Predicate<SourceToken> wanted) {
         return encloses(wanted, Integer.MAX_VALUE);
@@ -127,6 +142,9 @@ final class Tokens {
         taken += 1 + token.text().length() / Name.CHARACTERS_PER_TOKEN;
         if (nameCollector != null && token.kind() == SourceToken.Kind.NAME) {
             nameCollector.add(token.text());
+        }
+        if (recorder != null) {
+            recorder.add(token);
         }
         current = following();
         if (++passed == ahead.size()) {

@@ -35,6 +35,22 @@ final class SlipsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            invariant i : all k in 4..N : c[k].idle and c[1].idle                    | and c [ 1 ] . idle
+            invariant i : all k in 4..N : all j in 1..N : c[k].idle and c[2].idle    | and c [ 2 ] . idle
+            property p : AG any k in 1..N where k > 3 : c[k].idle or c[1].idle       | or c [ 1 ] . idle
+            invariant i : (all k in 4..N : c[k].idle) and c[1].idle                  |
+            invariant i : all k in 4..N : (c[k].idle and c[1].idle)                  |
+            invariant i : all k in 4..N : c[1].idle and c[k].idle                    |
+            invariant i : all k in 4..N : c[k].idle or c[1].idle                     |
+            invariant i : all k in 4..N : all j in 1..N : c[k].idle and c[j].idle    |
+            invariant i : all k in 1..N : c[k].idle and c[1].idle                    |
+            """)
+    void aPartOfAFormulaThatAnEmptyLoopTakesWithItIsNamed(String members, String dropped) {
+        assertThat(idle(line(members))).isEqualTo(dropped == null ? List.of() : List.of(dropped));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
             for k in 3..1 { invariant i[k] : c[k].idle }           | cannot count down from 3 to 1
             invariant i[k in N..1] : c[k].idle                     | cannot count down from 3 to 1
             invariant i[k in N + 1..1] : c[1].idle                 | cannot count down from 4 to 1

@@ -31,6 +31,12 @@ final class ComparedLibrariesTest {
             new/plc        | new/types      | old/plc        | old/types      | new
             new/plc        | new/types      | old/plc        | old/blocks     | new/types
             new/plc        | new/types      | old/control    | old/types      | new/types
+            new/plc/line   | new/types      | old/plc        | old/types      | new/types
+            new/plc/line   | new/types      | old/plc        | old/types      | old/types
+            new/plc/line   | new/types      | old/plc        | old/types      | old/types new/types
+            new            | new/types      | old/plc        | old/types      | new/types
+            new/plc/line   | new/types      | old/plc        | old/blocks     | new/types old/blocks
+            work/plc/line  | work/types     | work/old/plc   | work/old/types | work/types work/old/types
             work           | work/types     | work/old       | work/old/types | work/types
             work           | work/types     | work/old       | work/old/types | work
             work           | work/types     | work/old       | work/old/types |
@@ -59,6 +65,65 @@ final class ComparedLibrariesTest {
         writeType("work/old/types", 3);
 
         assertThat(compare(2, "work", "work/old", null)).contains("Tally");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "new/plc/line, new/types, old/plc, old/blocks",
+        "work/plc/line, work/types, work/old/plc, work/old/types"
+    })
+    void typesThatCannotBeToldApartAreRefused(String revision, String types, String old, String oldTypes)
+            throws IOException {
+        writeType(types, 6);
+        writeType(oldTypes, 3);
+
+        assertThat(compare(2, revision, old, types)).contains("cannot tell", oldTypes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"new/vendor, old/vendor, new/types", "new/vendor, old/vendor, old/types", "store, store, new/types"})
+    void aLinkedLibraryStandsWhereItsLinkIs(String store, String oldStore, String library) throws IOException {
+        writeType(store + "/v6", 6);
+        writeType(oldStore + "/v3", 3);
+        writeType(oldStore + "/v6", 6);
+        link("new/types", store + "/v6");
+        link("old/types", oldStore + "/v3");
+
+        assertThat(compare(1, "new/plc", "old/plc", library)).contains("NEW: Line.fits");
+    }
+
+    @Test
+    void modelsInOneLinkedFolderKeepTheirTypes() throws IOException {
+        writeType("new/types", 6);
+        writeType("old/types", 3);
+        writeModel("common");
+        link("new/plc", "common");
+        link("old/plc", "common");
+
+        assertThat(compare(1, "new/plc", "old/plc", "new/types")).contains("NEW: Line.fits");
+    }
+
+    @Test
+    void aRevisionDoesNotGetTheTypesOfAnother() throws IOException {
+        writeType("old/types", 3);
+        writeType("good/types", 3);
+        writeType("new/types", 6);
+
+        assertThat(new BlockCommands(folder)
+                        .check(
+                                1,
+                                writeModel("good/plc"),
+                                writeModel("new/plc"),
+                                "--new-only",
+                                "--against=" + writeModel("old/plc"),
+                                "--library=" + folder.resolve("good/types"),
+                                "--library=" + folder.resolve("new/types")))
+                .contains("NEW: Line.fits", "nothing new");
+    }
+
+    private void link(String name, String target) throws IOException {
+        Files.createDirectories(folder.resolve(name).resolveSibling(""));
+        Files.createSymbolicLink(folder.resolve(name), folder.resolve(target));
     }
 
     private void writeType(String where, int limit) throws IOException {

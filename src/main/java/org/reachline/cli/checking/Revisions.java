@@ -21,6 +21,7 @@ import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.FormulaFile;
 import org.reachline.cli.option.IgnoredToolData;
 import org.reachline.cli.option.PathConverter;
+import org.reachline.model.language.ComparedLibraries;
 import org.reachline.model.language.Libraries;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
@@ -95,9 +96,10 @@ public final class Revisions {
 
     /** Returns what is to be checked of some models, in order. */
     public List<Variant> variants(List<Path> files, BiFunction<Path, Libraries, Sources> collector) {
-        Function<Path, Sources> reader = file -> collector.apply(
-                file,
-                against == null ? new Libraries(blocks.libraries()) : Libraries.of(file, against, blocks.libraries()));
+        Function<Path, Libraries> libraries = against == null
+                ? _ -> new Libraries(blocks.libraries())
+                : new ComparedLibraries(against, files, blocks.libraries())::of;
+        Function<Path, Sources> reader = file -> collector.apply(file, libraries.apply(file));
         Map<String, String> values = constants.values();
         return sweeps()
                 ? files.stream()
@@ -141,22 +143,12 @@ public final class Revisions {
         }
         checkArgument(only.isEmpty(), "--against needs every requirement of both models, so it refuses --only");
         checkArgument(!sweeps(), "--against takes one value for each constant of --set");
-        Sources files = Sources.collect(against, librariesOf(against, revisions));
+        ComparedLibraries libraries = new ComparedLibraries(against, revisions, blocks.libraries());
+        // Types that cannot be told apart are refused before anything is checked.
+        revisions.forEach(libraries::of);
+        Sources files = Sources.collect(against, libraries.of(against));
         Sources old = OldModel.askedLike(complete(files, constants.values()), files);
         var _ = ModelReader.parse(old);
         return old;
-    }
-
-    /** The old model is read once. So it is kept apart from the first revision that has one of the libraries, or else from the first of all. */
-    private Libraries librariesOf(Path old, List<Path> revisions) {
-        List<Path> given = blocks.libraries();
-        List<Libraries> views = revisions.stream()
-                .map(revision -> Libraries.of(old, revision, given))
-                .toList();
-        return views.stream()
-                .filter(view -> !view.folders().equals(given))
-                .findFirst()
-                .or(() -> views.stream().findFirst())
-                .orElseGet(() -> new Libraries(given));
     }
 }

@@ -1,18 +1,17 @@
 package org.reachline.check.comparison;
 
-import com.google.common.collect.ImmutableMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
-import org.reachline.model.Instance;
+import org.reachline.check.comparison.ControllerSuccessions.Succession;
 import org.reachline.model.language.ControllerSettings;
 import org.reachline.model.language.ControllerSettings.Values;
 import org.reachline.model.language.iec.files.BlockOptions;
@@ -30,40 +29,36 @@ final class ControllerLimits {
     private final List<Loss> losses = new ArrayList<>();
     private final Set<Finding> unasked = new HashSet<>();
 
-    /** Compares the instances that both models have. The default checks of any other are gone. */
     ControllerLimits(CheckedModel old, CheckedModel revised) {
-        for (String where :
-                old.controllers.isEmpty() ? Set.<String>of() : Sets.intersection(old.names(), revised.names())) {
-            Map<String, Instance> successors = revised.assumed(where).instances;
-            old.assumed(where).instances.forEach((path, instance) -> {
-                Instance successor = successors.get(path);
-                ControllerSettings before = old.controllers.get(instance.module());
-                ControllerSettings after = successor == null ? null : revised.controllers.get(successor.module());
-                if (before != null && after != null) {
-                    before.variables()
-                            .forEach((name, values) -> compare(
-                                    path, name, values, after.variables().get(name), where));
-                    compare(path, before.options(), after.options(), where);
-                }
-            });
+        for (Succession one : ControllerSuccessions.between(old, revised)) {
+            one.before()
+                    .variables()
+                    .forEach((name, values) -> compare(
+                            one.prefix(), name, values, one.after().variables().get(name), one.where()));
+            compare(one);
         }
     }
 
-    /** Whether two models give the same ranges to variables in the same positions, whatever their names. */
+    /** Whether each variable has kept its range. Those with new names are paired by their order, and controllers with new names in any way. */
     static boolean areAlike(CheckedModel old, CheckedModel revised) {
-        return rangesOf(old).equals(rangesOf(revised));
+        MapDifference<String, ControllerSettings> modules = Maps.difference(old.controllers, revised.controllers);
+        return ControllerSuccessions.between(old, revised).stream().allMatch(one -> areAlike(one.before(), one.after()))
+                && modules.entriesOnlyOnLeft().values().stream()
+                        .allMatch(before -> modules.entriesOnlyOnRight().values().stream()
+                                .anyMatch(after -> areAlike(before, after)));
     }
 
-    private static Multiset<List<Values>> rangesOf(CheckedModel side) {
-        return side.controllers.values().stream()
-                .map(settings -> settings.variables().values().stream()
-                        .filter(values -> values.range() != null)
-                        .toList())
-                .collect(ImmutableMultiset.toImmutableMultiset());
+    private static boolean areAlike(ControllerSettings before, ControllerSettings after) {
+        MapDifference<String, Values> variables = Maps.difference(before.variables(), after.variables());
+        List<Values> gone = List.copyOf(variables.entriesOnlyOnLeft().values());
+        List<Values> added = List.copyOf(variables.entriesOnlyOnRight().values());
+        return variables.entriesDiffering().isEmpty()
+                && (gone.equals(added)
+                        || Stream.concat(gone.stream(), added.stream()).allMatch(values -> values.range() == null));
     }
 
-    private void compare(String controller, String variable, Values before, @Nullable Values after, String where) {
-        String name = controller + "." + variable;
+    private void compare(String prefix, String variable, Values before, @Nullable Values after, String where) {
+        String name = prefix + variable;
         Cell.Range was = before.range();
         Cell.Range is = after == null || after.isInput() != before.isInput() ? null : after.range();
         if (before.isInput()) {
@@ -74,7 +69,7 @@ final class ControllerLimits {
             lose(
                     "the range of %s is %s".formatted(name, is == null ? "gone" : "wider"),
                     name,
-                    controller + "." + RuntimeFault.Kind.OUT_OF_RANGE.invariant,
+                    prefix + RuntimeFault.Kind.OUT_OF_RANGE.invariant,
                     where);
         } else if (was == null
                 && is != null
@@ -85,7 +80,7 @@ final class ControllerLimits {
             lose(
                     "%s may now take more than %s values".formatted(name, MOST_VALUES),
                     name,
-                    controller + "." + RuntimeFault.Kind.TOO_MANY_VALUES.invariant,
+                    prefix + RuntimeFault.Kind.TOO_MANY_VALUES.invariant,
                     where);
         }
     }
@@ -99,10 +94,10 @@ final class ControllerLimits {
         return outer.least() <= inner.least() && inner.greatest() <= outer.greatest();
     }
 
-    private void compare(String controller, BlockOptions before, BlockOptions after, String where) {
+    private void compare(Succession one) {
         for (BlockOptions.Kind kind : BlockOptions.Kind.values()) {
-            List<String> was = before.values(kind);
-            List<String> is = after.values(kind);
+            List<String> was = one.before().options().values(kind);
+            List<String> is = one.after().options().values(kind);
             boolean triesLess = switch (kind) {
                 case APPLICATION, TRIGGER -> !is.isEmpty() && !is.equals(was);
                 case ANYTIME -> !is.containsAll(was);
@@ -111,9 +106,10 @@ final class ControllerLimits {
             };
             if (triesLess) {
                 losses.add(new Loss(
-                        "the option '%s' of %s is changed".formatted(kind.word(), controller),
-                        controller + "." + kind.word(),
-                        where,
+                        "the option '%s'%s is changed"
+                                .formatted(kind.word(), one.path().isEmpty() ? "" : " of " + one.path()),
+                        one.prefix() + kind.word(),
+                        one.where(),
                         null));
             }
         }

@@ -3,10 +3,12 @@ package org.reachline.check.comparison;
 import com.google.common.collect.Multimaps;
 import com.google.common.graph.Traverser;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.decide.KeepLoss;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
+import org.reachline.model.language.ControllerSettings;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Assumption;
 import org.reachline.model.language.text.OpenInput;
@@ -79,6 +81,7 @@ final class SameModel {
                 properties.forEach(form::add);
                 requiredEvents.forEach(form::add);
                 labelOpenInputs(openInputs, side, form);
+                labelRanges(side, form);
                 KeepLoss.in(model)
                         .forEach(loss -> form.label(loss.change().source(), KeepLoss.PROPERTY, loss.harmless()));
                 unkeptInstances.forEach(unkept -> form.label(
@@ -119,6 +122,26 @@ final class SameModel {
             }
         }
         return form;
+    }
+
+    /** Keeps each controller's ranges with it, among twins too. */
+    private static void labelRanges(CheckedModel side, NamelessForm form) {
+        for (String where : side.controllers.isEmpty() ? Set.<String>of() : side.names()) {
+            for (Instance instance : side.assumed(where).instances.values()) {
+                ControllerSettings settings = side.controllers.get(instance.module());
+                if (settings != null) {
+                    form.labelPlaces(
+                            side.indexOf(where),
+                            "ranges "
+                                    + settings.variables().values().stream()
+                                            .filter(values -> values.range() != null)
+                                            .map(Object::toString)
+                                            .sorted()
+                                            .toList(),
+                            KeepLoss.placesOf(instance).toList());
+                }
+            }
+        }
     }
 
     /** A flat model has no inputs, so the places of their instance stand for them. */

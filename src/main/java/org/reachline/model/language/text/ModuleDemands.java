@@ -9,7 +9,9 @@ import com.google.common.hash.HashCode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.reachline.model.Instance;
@@ -91,6 +93,17 @@ public final class ModuleDemands {
 
     public boolean has(String module) {
         return modules.names().contains(module);
+    }
+
+    /** Returns the modules of a module's own instances, by the names of those. */
+    public Map<String, String> parts(String module) {
+        Map<String, String> parts = new LinkedHashMap<>();
+        modules.find(module)
+                .ifPresent(block -> block.instances
+                        .values()
+                        .forEach(part ->
+                                parts.put(part.name().text(), part.module().text())));
+        return parts;
     }
 
     /** Returns a module's own {@code fair} and {@code rare} lines. */

@@ -228,8 +228,12 @@ public final class RevisionComparer {
                 ? CompletableFuture.completedFuture(List.of())
                 : new NewLoops(old, revised, further).losses();
         CutWaits cuts = new CutWaits(old, revised, further);
-        for (Easing easing :
-                List.of(new Vacuity(further), new NeedOfFairness(further), cuts, new LostResponses(cuts, further))) {
+        for (Easing easing : List.of(
+                new StoppedCharts(old, revised, further),
+                new Vacuity(further),
+                new NeedOfFairness(further),
+                cuts,
+                new LostResponses(cuts, further))) {
             all = all.thenCompose(first -> properties
                     .losses(easing, easing instanceof LostResponses ? first : List.of())
                     .thenApply(

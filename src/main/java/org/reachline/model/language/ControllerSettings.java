@@ -3,6 +3,8 @@ package org.reachline.model.language;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.iec.files.BlockOptions;
@@ -47,6 +49,31 @@ public record ControllerSettings(Map<String, Values> variables, BlockOptions opt
             new ImportWalk(files::imported, blocks::parse).walk(files.main(), _ -> {}, reader);
         }
         return all;
+    }
+
+    /** Leaves out each {@code range} and {@code anytime} of a variable or event that a controller without a plant lacks. */
+    static List<String> optionsFor(Sources model, List<String> lines) {
+        List<String> general = lines.stream().filter(line -> !isAboutPart(line)).toList();
+        FileIndex files = new FileIndex(model);
+        if (general.size() == lines.size() || !files.main().isFunctionBlock()) {
+            return lines;
+        }
+        BlockFiles blocks = new BlockFiles(files);
+        Controller controller = Controller.of(blocks.rootOf(files.main()), blocks, new BlockOptions(general));
+        Set<String> known = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        variablesOf(controller).keySet().forEach(name -> known.add(BlockOptions.Kind.RANGE.word() + name));
+        controller.blocks().stream()
+                .flatMap(block -> block.eventInputs.values().stream())
+                .forEach(event -> known.add(BlockOptions.Kind.ANYTIME.word() + event.path()));
+        return lines.stream()
+                .filter(line -> !isAboutPart(line) || known.contains(line.replaceAll("(?s)=.*|\\s", "")))
+                .toList();
+    }
+
+    private static boolean isAboutPart(String line) {
+        return BlockOptions.Kind.startOf(line)
+                .filter(kind -> kind == BlockOptions.Kind.RANGE || kind == BlockOptions.Kind.ANYTIME)
+                .isPresent();
     }
 
     private static Map<String, Values> variablesOf(Controller controller) {

@@ -18,13 +18,16 @@ public final class OldModel {
     }
 
     /**
-     * Gives it the revision's formulas, ignored tools, options for function blocks and those constants that it has. Its own questions come first. May throw
+     * Gives it the revision's formulas, ignored tools, and those options for function blocks and constants that it has. Its own questions come first. May throw
      * {@link org.reachline.model.language.diagnostic.ModelException} if it is invalid.
      */
     public static Sources askedLike(Sources revision, Sources old) {
         return withKnownConstants(withFormulas(revision, old), revision.asked().settings())
                 .withBlockOptions(
-                        old.asked().blockOptions().isEmpty() ? revision.asked().blockOptions() : List.of())
+                        old.asked().blockOptions().isEmpty()
+                                ? ControllerSettings.optionsFor(
+                                        old, revision.asked().blockOptions())
+                                : List.of())
                 .ignoringToolData(Stream.of(old, revision)
                         .flatMap(model -> model.asked().ignoreToolData().stream())
                         .distinct()

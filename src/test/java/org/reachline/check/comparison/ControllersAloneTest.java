@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 
 /** A controller without a plant, against an older one. */
@@ -28,6 +29,15 @@ final class ControllersAloneTest extends WithGate {
                 <SubApp Name="Line"><SubAppInterfaceList/><SubAppNetwork><FB Name="second" Type="Count"/></SubAppNetwork></SubApp>
               </SubAppNetwork></Application>
             </System>
+            """;
+
+    private static final String LOGIC = """
+            <FBType Name="Logic"><InterfaceList>
+              <EventInputs><Event Name="GO"/><Event Name="DONE"/>%s</EventInputs>%s
+            </InterfaceList><BasicFB><ECC><ECState Name="Idle"/><ECState Name="Run"/>%s
+              <ECTransition Source="Idle" Destination="Run" Condition="GO"/>
+              <ECTransition Source="Run" Destination="Idle" Condition="DONE"/>
+            </ECC></BasicFB></FBType>
             """;
 
     @Test
@@ -63,6 +73,38 @@ final class ControllersAloneTest extends WithGate {
                                         ? List.of(option)
                                         : List.of("application Line", "anytime first.PART", option))))
                 .anyMatch(line -> line.startsWith(loss));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Jam, true", "Idle, false"})
+    void aNewInputMayLeadOutOfAJamButNotHideIt(String target, boolean hides) {
+        String jam = """
+                <ECState Name="Jam"/><ECTransition Source="Run" Destination="Jam" Condition="GO"/>
+                <ECTransition Source="Jam" Destination="%s" Condition="TEST"/>
+                """.formatted(target);
+
+        assertThat(weakened(
+                        files("Logic.fbt", LOGIC.formatted("", "", "")),
+                        files("Logic.fbt", LOGIC.formatted("<Event Name=\"TEST\"/>", "", jam))))
+                .map(line -> line.contains("never_stops is met only by reactions to further events"))
+                .isEqualTo(hides ? List.of(true) : List.of());
+    }
+
+    @Test
+    void theOldModelGetsOnlyTheOptionsOfWhatItHas() {
+        String input = "<InputVars><VarDeclaration Name=\"K\" Type=\"INT\"/></InputVars>";
+        String revised = LOGIC.formatted(
+                "<Event Name=\"INIT\"><With Var=\"K\"/></Event>",
+                input,
+                "<ECTransition Source=\"Run\" Destination=\"Idle\" Condition=\"INIT[K > 1]\"/>");
+        Sources old = files("Logic.fbt", LOGIC.formatted("", "", ""));
+        Sources revision =
+                files("Logic.fbt", revised).withBlockOptions(List.of("range k = 0..3", "anytime INIT", "anytime go"));
+
+        assertThat(OldModel.askedLike(revision, old).asked().blockOptions()).containsExactly("anytime go");
+        assertThat(OldModel.askedLike(revision, files("Logic.fbt", revised)).asked())
+                .isEqualTo(revision.asked());
+        assertThat(weakened(old, revision)).isEmpty();
     }
 
     private List<String> weakened(Sources old, Sources revised) {

@@ -177,6 +177,10 @@ final class EditedLines {
     private static final String ON_RESET =
             "<ECTransition Source=\"Wait\" Destination=\"Wait\" Condition=\"RESET\"/></ECC>";
 
+    private static final String JAM = """
+            <ECTransition Source="Wait" Destination="Jam" Condition="PART[N = 2]"/>
+            <ECTransition Source="Jam" Destination="Jam" Condition="RESET"/>""";
+
     static final List<Edit> ALL = List.of(
             plant("", "armed[10ms, 10ms]", "armed[20ms, 20ms]"),
             plant("", "jammed[2ms, 2ms]", "jammed[1ms, 2ms]"),
@@ -307,6 +311,21 @@ final class EditedLines {
             controlled("the range of station.plc.N is wider", "N=-5..6", "N=-6..6"),
             controlled("the range of station.plc.N is gone", "range \"N=-5..6\", ", ""),
             controlled("station.plc.TOTAL may now take more", "with range", "with range \"TOTAL=0..256\", range"),
+            controlled("the range of station.plc.N is gone", "range \"N=-5..6\"", "range \"TOTAL=-5..6\""),
+            controlled(
+                    "property station.plc.never_stops is met only by",
+                    "<Event Name=\"INIT\"/>",
+                    RESET,
+                    "<ECState Name=\"Wait\"/>",
+                    "<ECState Name=\"Wait\"/><ECState Name=\"Jam\"/>",
+                    "<ECTransition Source=\"Wait\"",
+                    JAM + "<ECTransition Source=\"Wait\"",
+                    "part -> plc.PART",
+                    "part -> plc.PART, plc.RESET",
+                    "property confirms",
+                    "# property confirms",
+                    "property restarts",
+                    "# property restarts"),
             controlled("input station.plc.STEP takes fewer", "STEP=1..2", "STEP=1"),
             controlled("the option 'anytime' of station.plc", ", anytime \"INIT\"", ""),
             controlled(

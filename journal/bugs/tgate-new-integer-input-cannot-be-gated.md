@@ -1,0 +1,10 @@
+# A new integer input of a controller alone could not be compared
+
+Found by a tester that is a model, in the mended gate.
+
+- **How it showed:** With `--range K=0..3` the old model was refused for lacking `K`, and without it the revision was.
+- **Cause:** The old model got all options of the revision.
+- **Fix:** It gets a `range` or `anytime` only if it has that variable or event, as with constants. The revision still refuses a misspelt one. `trigger` and `application` are not left out, since the models would then be asked different things.
+- **Test:** `ControllersAloneTest.theOldModelGetsOnlyTheOptionsOfWhatItHas`.
+- **Cost:** None.
+- **Left:** The reverse is still refused with exit 2: a revision that drops an input for which the old model needs `--range`.

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.testing.KnownIssue;
 
 /** A system runs as 4diac deploys it, and a folder leaves no part of one unchecked. */
@@ -55,6 +57,23 @@ class BlockSystemsTest {
                 .contains("lacks this value of IN");
         assertThat(commands.check(2, system(step("one").wire("Event", "one.DONE one.INIT"), step("two"), copy, BOTH)))
                 .contains("but not the connection");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            <EventConnections> | <EventConnections><Connection Source='START.COLD' Destination='a.ONE.GO'/> | more than once
+            EMB_RES            | PANEL_RES                                 | the type 'PANEL_RES' of the resource R
+            EMB_RES            | mine::EMB_RES                             | the type 'mine::EMB_RES' of the resource R
+            <FBNetwork>        | <Parameter Name='FAST' Value='1'/><FBNetwork> | R has no input FAST
+            """)
+    void whatForteWouldRefuseOfAResourceIsRefused(String right, String wrong, String cause) throws IOException {
+        Path file = system(step("one"), step("two"), started("A.one.GO"), BOTH);
+        String text = Files.readString(file);
+        int resource = text.indexOf("<Resource");
+        Files.writeString(
+                file, text.substring(0, resource) + text.substring(resource).replace(right, wrong));
+
+        assertThat(commands.check(2, file)).contains("Plant.sys:", cause);
     }
 
     @Test

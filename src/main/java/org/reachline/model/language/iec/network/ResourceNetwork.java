@@ -1,5 +1,7 @@
 package org.reachline.model.language.iec.network;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
@@ -176,22 +178,28 @@ final class ResourceNetwork {
                             new Wire(wire.kind(), prefix + wire.source(), prefix + wire.destination()), line));
         }
         Map<Wire, XmlNode> ofResource = new LinkedHashMap<>();
-        Map<Wire, XmlNode> written = wiresOf(resource);
+        Map<Wire, XmlNode> assumed = new LinkedHashMap<>();
+        Multimap<Wire, XmlNode> written = wiresOf(resource);
         Set<String> feeding = blocksThatFeedApplications(written.keySet());
         written.forEach((wire, line) -> {
             boolean comesIn = foreign.contains(blockOf(wire.source())) && feeding.contains(blockOf(wire.destination()));
             boolean leadsOut = foreign.contains(blockOf(wire.destination()));
             if (comesIn && wire.kind().equals(EVENTS) && wire.destination().endsWith(".INIT")) {
-                ofResource.putIfAbsent(new Wire(EVENTS, moved(START + ".COLD"), moved(wire.destination())), line);
+                assumed.putIfAbsent(new Wire(EVENTS, moved(START + ".COLD"), moved(wire.destination())), line);
             } else if (comesIn
                     || (leadsOut && wire.kind().equals(ADAPTERS) && feeding.contains(blockOf(wire.source())))) {
                 throw line.unsupported(
                         "the connection from %s to %s, since one is of another application; check all together"
                                 .formatted(line.get("Source"), line.get("Destination")));
             } else if (!leadsOut && !foreign.contains(blockOf(wire.source()))) {
-                ofResource.put(new Wire(wire.kind(), moved(wire.source()), moved(wire.destination())), line);
+                Wire joined = new Wire(wire.kind(), moved(wire.source()), moved(wire.destination()));
+                if (ofResource.put(joined, line) != null) {
+                    throw line.error("%s is connected to %s more than once, which FORTE refuses"
+                            .formatted(line.get("Source"), line.get("Destination")));
+                }
             }
         });
+        assumed.forEach(ofResource::putIfAbsent);
         ofApplications.forEach((wire, line) -> {
             if (copies.containsKey(blockOf(wire.source()))
                     && mapped.contains(blockOf(wire.destination()))
@@ -224,8 +232,8 @@ final class ResourceNetwork {
         return feeding;
     }
 
-    private static Map<Wire, XmlNode> wiresOf(XmlNode owner) {
-        Map<Wire, XmlNode> wires = new LinkedHashMap<>();
+    private static Multimap<Wire, XmlNode> wiresOf(XmlNode owner) {
+        Multimap<Wire, XmlNode> wires = LinkedListMultimap.create();
         partsOf(owner)
                 .filter(part -> Set.of(EVENTS, DATA, ADAPTERS).contains(part.tag()))
                 .forEach(group -> group.all("Connection")

@@ -11,11 +11,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.reachline.model.language.diagnostic.Spelling;
+import org.reachline.model.language.iec.files.NameScope;
 import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.StLexer;
 
 /** Chooses the applications of a system that are checked, and finds the resource that they are mapped to. */
 public final class SystemFile {
+    /** FORTE's types of resources, with their inputs. All run a network alike, and the inputs only set addresses. */
+    private static final Map<String, List<String>> RESOURCE_TYPES =
+            Map.of("EMB_RES", List.of(), "CONFIG_EMB_RES", List.of("OPCUA_NAMESPACE"), "RMT_RES", List.of("MGR_ID"));
+
     private final XmlNode system;
     private final Map<String, XmlNode> applications = new LinkedHashMap<>();
 
@@ -75,6 +80,23 @@ public final class SystemFile {
                                 name, candidates.stream().map(XmlNode::name).toList())));
     }
 
+    /** Returns a resource, unless its type or a value of it is not FORTE's. */
+    private XmlNode known(XmlNode resource) {
+        String type = resource.get("Type").isEmpty() ? "EMB_RES" : resource.get("Type");
+        List<String> inputs = RESOURCE_TYPES.get(StLexer.simpleName(type));
+        if (inputs == null || !NameScope.of(system).mayBeStandard(type)) {
+            throw resource.unsupported(
+                    "the type '%s' of the resource %s; use EMB_RES".formatted(type, resource.name()));
+        }
+        for (XmlNode parameter : resource.all("Parameter")) {
+            if (!parameter.get("Value").isEmpty() && !inputs.contains(parameter.key())) {
+                throw parameter.error(
+                        "%s has no input %s to take this value".formatted(resource.name(), parameter.name()));
+            }
+        }
+        return resource;
+    }
+
     private Deployment deploy(List<XmlNode> chosen, boolean isAll) {
         Map<String, XmlNode> blocks = new HashMap<>();
         chosen.forEach(application -> ResourceNetwork.blocksOf(application)
@@ -129,7 +151,9 @@ public final class SystemFile {
         return used.keySet().stream()
                 .findFirst()
                 .map(key -> new ResourceNetwork(
-                                requireNonNull(resources.get(key)), mappings.getOrDefault(key, List.of()), chosen)
+                                known(requireNonNull(resources.get(key))),
+                                mappings.getOrDefault(key, List.of()),
+                                chosen)
                         .deployment(top))
                 .orElseGet(
                         () -> Deployment.alone(chosen.size() != 1 ? ResourceNetwork.application(system, chosen) : top));

@@ -42,3 +42,15 @@ Reading suggested that `INT_TO_SINT(300)` is 44. After the first fixes, 845 algo
 - **Never track such a result:** simple, but it refuses the common `count := DINT_TO_INT(total)` where it wraps around harmlessly.
 - **Chosen:** `ValueFlow` follows where a value can go unchanged, over assignments and connections. The result wraps around if it can reach no wider type, index or shift. Otherwise it is not tracked once it is out of range.
   The generator aims at such conversions, which explains the larger second row.
+
+## The 13 public files that are refused
+
+Another model checked each against the source of IDE 3.1.0 and FORTE. None would run there, so none was mended.
+
+| Files | What they do | Why 4diac refuses it |
+|---|---|---|
+| `DataTypesBitStrings`, `LiftModel` | Assign a BOOL to a SINT, and a DINT to an INT | `DataTypeAnnotations.isAssignableFrom` |
+| `MultAMultE` | `**` of two INTs | `STCoreUtil.isApplicableTo` wants a real |
+| `ExitMPS` | `EXIT` outside a loop | `STCoreValidator.checkExitIsInLoop` |
+| `Produce` | The guard `[1 + 2]` | `checkExpressionSourceTypeCompatibility` wants a BOOL |
+| `F_INT_TO_BOOL` and seven of its kin | Have no body | Neither the IDE nor FORTE has such a block or function |

@@ -16,6 +16,9 @@ final class CaseBudget {
     /** A delivery takes about as long as so many visits. */
     private static final int STEPS_PER_DELIVERY = 5;
 
+    /** So many steps of an algorithm count as one visit. */
+    private static final int ALGORITHM_STEPS_PER_VISIT = 16;
+
     private long steps;
     private int runs;
 
@@ -45,6 +48,6 @@ final class CaseBudget {
             throw new Exhausted();
         }
         made(store.reads.size() + store.writes.size());
-        spend((long) STEPS_PER_DELIVERY * store.work());
+        spend((long) STEPS_PER_DELIVERY * store.work() + store.steps() / ALGORITHM_STEPS_PER_VISIT);
     }
 }

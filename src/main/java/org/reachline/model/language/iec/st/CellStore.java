@@ -15,6 +15,9 @@ public final class CellStore {
     /** So many deliveries, ECC transitions and turns of loops count as a reaction that never ends. */
     private static final int MOST_WORK = 20_000;
 
+    /** So many statements, operands and copied elements take about a second. */
+    private static final long MOST_STEPS = 50_000_000;
+
     private static final StValue OTHER_SHAPE = new StValue.Untracked("an array that has passed a pin of type ANY");
 
     /** The earlier values that were looked at, in that order. */
@@ -25,6 +28,7 @@ public final class CellStore {
 
     private final Function<Cell, StValue> earlier;
     private int work;
+    private long steps;
 
     public CellStore(Function<Cell, StValue> earlier) {
         this.earlier = earlier;
@@ -38,6 +42,7 @@ public final class CellStore {
 
     /** Returns a known or an untracked value. */
     public StValue look(StValue value) {
+        count(1);
         return value instanceof StValue.Earlier(Cell cell) ? reads.computeIfAbsent(cell, earlier) : value;
     }
 
@@ -76,6 +81,7 @@ public final class CellStore {
     }
 
     void copy(Variable source, Function<Cell, StValue> values, Variable target, Location location) {
+        count(target.cells().size());
         Long first = target.firstIndex();
         boolean sameShape = source.bounds().size() == target.bounds().size();
         for (int offset = 0; offset < target.cells().size(); offset++) {
@@ -96,12 +102,26 @@ public final class CellStore {
         }
     }
 
-    /** Counts one piece of work, and throws {@link RuntimeFault} once there has been too much. */
+    /** Counts one piece of work, and throws {@link RuntimeFault} once there has been too much, or {@link ModelException} if the pieces are too long. */
     public void spend(Location location) {
         Interruption.poll();
         if (++work > MOST_WORK) {
             throw new RuntimeFault(RuntimeFault.Kind.ENDLESS_REACTION, "the reaction does not end", location);
         }
+        if (steps > MOST_STEPS) {
+            throw new ModelException(
+                    location,
+                    "past the limit of " + MOST_STEPS + " statements, operands and copied elements in one reaction");
+        }
+    }
+
+    /** Counts some statements, operands or copied elements. */
+    void count(int further) {
+        steps += further;
+    }
+
+    public long steps() {
+        return steps;
     }
 
     public int work() {

@@ -15,13 +15,14 @@ public record DataType(String name, int bits, boolean signed) {
     public static final DataType ANY_INT = new DataType("ANY_INT", 64, true);
     static final DataType ANY_NUM = new DataType("ANY_NUM", 64, true);
     static final DataType ANY_BIT = new DataType("ANY_BIT", 64, true);
+    static final DataType ANY_DATE = new DataType("ANY_DATE", 64, true);
 
     /** FORTE counts nanoseconds in 64 bits. */
     private static final long MOST_MILLIS = Long.MAX_VALUE / 1_000_000;
 
-    /** Takes a name in any case, with or without a package. */
+    /** Takes a name in any case. One with a package is a user's type. */
     public static DataType named(String written) {
-        String name = StLexer.simpleName(written);
+        String name = StLexer.upper(written.strip());
         return switch (name) {
             case "BOOL" -> BOOL;
             case "TIME", "LTIME" -> TIME;

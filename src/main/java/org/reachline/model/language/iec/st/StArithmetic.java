@@ -120,6 +120,9 @@ final class StArithmetic {
         if (scales && left.equals(DataType.TIME) && (!right.isTracked() || right.mayBeIn(DataType.ANY_INT))) {
             return left;
         }
+        if (operator.equals("-") && DataType.ANY_DATE.accepts(left) && DataType.ANY_DATE.accepts(right)) {
+            return DataType.TIME;
+        }
         if (operator.equals("**")) {
             return DataType.named("REAL");
         }
@@ -167,6 +170,7 @@ final class StArithmetic {
         return new StTerm(
                 type,
                 store -> {
+                    store.count(arguments.size());
                     for (StTerm argument : arguments) {
                         var _ = argument.code().apply(store);
                     }

@@ -226,7 +226,7 @@ public final class StExpressions {
 
     private StOperand call() {
         Location location = tokens.location();
-        String function = StLexer.simpleName(tokens.take());
+        String function = tokens.take();
         if (!StOperators.isFunction(function)) {
             throw unsupportedCall(function, location);
         }

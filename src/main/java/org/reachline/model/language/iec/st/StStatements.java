@@ -77,6 +77,7 @@ public final class StStatements {
     private static Code sequence(List<Code> statements) {
         return store -> {
             for (Code statement : statements) {
+                store.count(1);
                 Flow flow = statement.run(store);
                 if (flow != Flow.NEXT) {
                     return flow;
@@ -124,7 +125,26 @@ public final class StStatements {
         // What a pin of a type such as ANY holds is only known when the block runs, so 4diac lets it be assigned.
         boolean unchecked = target.variable().declared().isGeneric() || expressions.atGenericVariable();
         StOperand value = expressions.expression();
-        return assign(target, unchecked ? value.as(target.type()) : value.assignedTo(target.type()));
+        StTerm term = unchecked ? value.as(target.type()) : value.assignedTo(target.type());
+        return assign(target, target.variable().declared().isGeneric() ? uncut(term, target) : term);
+    }
+
+    /** A variable of a type such as ANY takes the type of its value, so a number never wraps around in it. */
+    private static StTerm uncut(StTerm term, Access target) {
+        DataType type = target.type();
+        if (!type.isTracked() || type.accepts(term.type())) {
+            return term;
+        }
+        StValue unfit = new StValue.Untracked("a number that does not fit the %s that %s has by its wiring"
+                .formatted(type.name(), target.variable().name()));
+        return new StTerm(
+                term.type(),
+                store -> {
+                    StValue value = term.look(store);
+                    return type.fit(value).equals(value) ? value : unfit;
+                },
+                term.location(),
+                term.flow());
     }
 
     /** Reads what is assigned, and the {@code :=}. */

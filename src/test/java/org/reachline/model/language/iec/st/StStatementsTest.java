@@ -68,7 +68,8 @@ class StStatementsTest implements StNames {
             b := NOT 1; IF NOT 1 OR b OR NOT 1 THEN n := 1; END_IF; IF NOT 1 THEN n := 2; END_IF | 0
             w := 16#FF00; IF w = NOT 16#FF THEN n := TO_INT(WORD#7 AND NOT 1); END_IF    | 6
             f[3] := f[1] + 1.0; long[999] := 1; n := 1;                                  | 1
-            r := p.x / r; m[2, 1] := p.part[9] / 2; s := INT_AS_STRING(n); n := 3;       | 3
+            r := p.x / r; m[2, 1] := p.part[9] / 2; s := INT_AS_STRING(n); n := TO_INT(TIME_IN_S_TO_DINT(T#3s)); | 3
+            VAR_TEMP x, y : TOD; e : DATE; END_VAR d := x - y; d := SUB(e, e) * 2; x := y - d; n := 1; | 1
             p.x := u * -3; p.y := SHL(1, u); d := p.z * 1.5; i := LEN(s); d := d * r; n := 1; | 1
             i := 300; u := INT_TO_USINT(i); n := u + 1;                                  | 45
             FOR u := 250 TO 255 DO n := n + 1; END_FOR;                                  | 5
@@ -123,6 +124,9 @@ class StStatementsTest implements StNames {
             n := 1 / STRING_AS_INT(s);   | a division depends on a value of type TEXT AS A NUMBER
             n := 1 / TRUNC(r);           | a division depends on a value of type TRUNCATED REAL
             n := mine(1);                | a call of MINE
+            n := my::MAX(1, 2);          | a call of MY::MAX
+            n := 1 / my::INT#2;          | a value of type MY::INT
+            IF DT#2020-01-02-00:00:00 - DT#2020-01-01-00:00:00 > d THEN END_IF | a branch depends on a value of type DT
             n := raw_to_int(w);          | a call of RAW_TO_INT
             n := BCD_TO_INT(w);          | a call of BCD_TO_INT
             n := 1 / TIME_TO_INT(d);     | unit differs between runtimes
@@ -183,6 +187,13 @@ class StStatementsTest implements StNames {
     void aLoopEndsOnceItsWorkIsNoLongerWanted() {
         assertThatThrownBy(() -> Interruption.call(() -> true, () -> run("WHILE TRUE DO c := a; END_WHILE;")))
                 .isInstanceOf(CancellationException.class);
+    }
+
+    @Test
+    void aLoopAroundAHugeBodyIsRefused() {
+        assertThatThrownBy(() -> run("FOR i := 1 TO 19000 DO " + "c := a;".repeat(2_000) + " END_FOR;"))
+                .isInstanceOf(ModelException.class)
+                .hasMessageContaining("past the limit");
     }
 
     @Test

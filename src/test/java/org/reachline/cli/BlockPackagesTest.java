@@ -135,6 +135,44 @@ class BlockPackagesTest {
                 .contains("HOIST::LIMITS::MOST");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "TWICE, hoist, press::Limits::TWICE, 200",
+        "TWICE, hoist, press::Limits::*, 200",
+        "Limits::TWICE, press, hoist::*, 200",
+        "TWICE, hoist, '', 2"
+    })
+    void aConstantIsNotTakenFromANamesakeWithTheSameText(String name, String own, String imported, int expected)
+            throws IOException {
+        limits(project.resolve("hoist"), "hoist", 1);
+        limits(project.resolve("press"), "press", 100);
+
+        assertThat(commands.holds("AX Top.N == " + expected, reader(name, own, imported)))
+                .isTrue();
+    }
+
+    @Test
+    void namesakesThatAreEquallyNearMustHaveOneValue() throws IOException {
+        limits(project.resolve("hoist"), "hoist", 1);
+        limits(project.resolve("press"), "press", 1);
+        Path top = reader("Limits::TWICE", "", "hoist::*", "press::*");
+        assertThat(commands.holds("AX Top.N == 2", top)).isTrue();
+
+        limits(project.resolve("press"), "press", 100);
+        assertThat(commands.check(2, top)).contains("has another value");
+        assertThat(commands.check(2, reader("TWICE", "hoist", "forgotten::Limits::TWICE")))
+                .contains("TWICE is not declared");
+    }
+
+    private Path reader(String constant, String own, String... imports) throws IOException {
+        return new BlockXml("Top")
+                .inPackage(own, imports)
+                .in("INIT")
+                .vars("Output", "N INT")
+                .on("INIT", "N := " + constant + ";")
+                .write(project, "fbt");
+    }
+
     @Test
     void aCopyOfAProjectGivesItNoConstants() throws IOException {
         for (String place : new String[] {"backup", "types"}) {
@@ -153,7 +191,8 @@ class BlockPackagesTest {
     private static void limits(Path place, String own, int value) throws IOException {
         Files.writeString(Files.createDirectories(place).resolve("Limits.gcf"), """
                 <GlobalConstants Name="Limits"><CompilerInfo packageName="%s"/><GlobalConstants>
-                <VarDeclaration Name="MOST" Type="INT" InitialValue="%s"/></GlobalConstants></GlobalConstants>""".formatted(own, value));
+                <VarDeclaration Name="MOST" Type="INT" InitialValue="%s"/>
+                <VarDeclaration Name="TWICE" Type="INT" InitialValue="MOST * 2"/></GlobalConstants></GlobalConstants>""".formatted(own, value));
     }
 
     private static BlockXml top(String type) {

@@ -56,7 +56,16 @@ public record NameScope(String own, List<String> imports) {
         String name = StLexer.upper(written);
         return name.contains("::")
                 ? isInStandardPackage(name)
-                : imports.stream().filter(line -> line.endsWith("::" + name)).allMatch(NameScope::isInStandardPackage);
+                : importsOf(name).stream().allMatch(NameScope::isInStandardPackage);
+    }
+
+    /** Takes a name in upper case, and returns its full forms by the imports that name its first part. */
+    public List<String> importsOf(String name) {
+        String first = name.replaceFirst("::.*", "");
+        return imports.stream()
+                .filter(line -> line.endsWith("::" + first))
+                .map(line -> line + name.substring(first.length()))
+                .toList();
     }
 
     /** Returns the candidates that a name reaches in the best way. Their full names differ if two imports reach them. */

@@ -115,13 +115,17 @@ public final class Block {
                 : Optional.empty();
     }
 
-    /** Returns the type that the user has chosen for its ANY variables, as 4diac asks for an F_MOVE. */
-    Optional<DataType> givenType() {
+    /** Returns the type of one of its variables. The user may choose that of an F_MOVE's pins. */
+    DataType typeOf(XmlNode declaration) {
+        DataType declared = DataType.named(declaration.get("Type"));
+        if (!declared.isGeneric() || !type.equals("F_MOVE")) {
+            return declared;
+        }
         return instance.all("Attribute").stream()
                 .filter(attribute -> attribute.get("Name").equals("DataType"))
                 .map(attribute -> DataType.named(attribute.get("Value")))
-                .filter(given -> !given.isGeneric())
-                .findFirst();
+                .findFirst()
+                .orElse(declared);
     }
 
     /** Whether it runs algorithms of its own. */

@@ -190,8 +190,7 @@ final class BlockBuilder {
     }
 
     private Variable declare(Block block, XmlNode declaration, @Nullable XmlNode parameter) {
-        Variable variable =
-                declarations.declare(block.pathOf(declaration.name()), declaration, parameter, block.definition);
+        Variable variable = declarations.declare(block, declaration, parameter);
         spend(1 + variable.cells().size(), declaration);
         if (block.variables.put(declaration.key(), variable) != null) {
             throw declaration.error("the variable " + declaration.name() + " is declared twice");

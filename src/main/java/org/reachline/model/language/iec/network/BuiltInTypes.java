@@ -120,13 +120,17 @@ public final class BuiltInTypes {
 
             case "PUBLISH" -> communication("REQ", numbered("SD_", count), "CNF", List.of());
             case "SUBSCRIBE" -> communication("RSP", List.of(), "IND", numbered("RD_", count));
-            default ->
-                type(
-                        List.of(event("REQ", numbered("IN", count))),
-                        List.of(event("CNF", List.of("OUT"))),
-                        variables(numbered("IN", count), type.contains("_BOOL") ? "BOOL" : "ANY"),
-                        variables(List.of("OUT"), type.contains("_BOOL") ? "BOOL" : "ANY"));
+            case "ADD", "MUL" -> operator(count, type.contains("_BOOL") ? "BOOL" : "ANY");
+            default -> operator(count, type.contains("_BOOL") ? "BOOL" : "ANY_BIT");
         };
+    }
+
+    private Optional<XmlNode> operator(int count, String pins) {
+        return type(
+                List.of(event("REQ", numbered("IN", count))),
+                List.of(event("CNF", List.of("OUT"))),
+                variables(numbered("IN", count), pins),
+                variables(List.of("OUT"), pins));
     }
 
     /** A simple block that answers each input with all outputs. */

@@ -56,8 +56,13 @@ final class Declarations {
     }
 
     /** A parameter, if there is one, replaces the initial value. It stands outside the type, so it sees none of its names. */
-    Variable declare(String path, XmlNode declaration, @Nullable XmlNode parameter, XmlNode definition) {
-        return declare(path, declaration, parameter, within(definition));
+    Variable declare(Block block, XmlNode declaration, @Nullable XmlNode parameter) {
+        return declare(
+                block.pathOf(declaration.name()),
+                block.typeOf(declaration),
+                declaration,
+                parameter,
+                within(block.definition));
     }
 
     /** Returns the names that are the same for all blocks of a type: its own constants, and global ones that it does not hide. */
@@ -65,8 +70,8 @@ final class Declarations {
         return scopes.computeIfAbsent(definition, TypeScope::new);
     }
 
-    private Variable declare(String path, XmlNode declaration, @Nullable XmlNode parameter, StNames names) {
-        DataType type = DataType.named(declaration.get("Type"));
+    private Variable declare(
+            String path, DataType type, XmlNode declaration, @Nullable XmlNode parameter, StNames names) {
         String size = declaration.get("ArraySize");
         boolean isArray = !size.isEmpty() && !size.equals("0");
         List<Cell.Range> bounds = isArray ? dimensions(size, declaration, names) : List.of();
@@ -193,9 +198,25 @@ final class Declarations {
 
             @Override
             public Optional<Variable> constant(String name) {
-                return constants.find(name, user).map(found -> evaluate(found, namesIn(found)));
+                List<XmlNode> meant = constants.find(name, user);
+                for (XmlNode other : meant.stream().skip(1).toList()) {
+                    if (!contentOf(other).equals(contentOf(meant.getFirst()))) {
+                        throw other.error("the constant %s has another value at %s"
+                                .formatted(name, meant.getFirst().location()));
+                    }
+                }
+                return meant.stream().findFirst().map(found -> evaluate(found, namesIn(found)));
             }
         };
+    }
+
+    /** Equal texts may have different values, since each is worked out in its own file. */
+    private List<Object> contentOf(XmlNode global) {
+        Variable constant = evaluate(global, namesIn(global));
+        return List.of(
+                constant.type(),
+                constant.bounds(),
+                constant.cells().stream().map(cell -> cell.initial).toList());
     }
 
     private Variable evaluate(XmlNode constant, StNames names) {
@@ -204,7 +225,7 @@ final class Declarations {
             Limit.NESTING.check(nesting + 1L, constant.location());
             nesting++;
             try {
-                known = declare(constant.name(), constant, null, names);
+                known = declare(constant.name(), DataType.named(constant.get("Type")), constant, null, names);
             } finally {
                 nesting--;
             }

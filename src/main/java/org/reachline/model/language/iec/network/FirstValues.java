@@ -24,7 +24,6 @@ final class FirstValues {
                 .forEach((source, destinations) -> {
                     Variable carrier = source.block().sent.get(source.key());
                     if (carrier != null
-                            && source.block().givenType().isEmpty()
                             && carrier.declared().isGeneric()
                             && carrier.cells().size() == 1) {
                         carrier.cells().getFirst().initial = of(carrier, List.copyOf(destinations));

@@ -1,10 +1,13 @@
 package org.reachline.model.language.iec.network;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.iec.st.Cell;
@@ -14,17 +17,24 @@ import org.reachline.model.language.iec.st.Variable;
 
 /**
  * Gives each variable of a type such as ANY_NUM the type that its values have in FORTE. Types flow with the data: an input has that
- * of its wire, and a result that of its operands. Only a value from outside has the type of its consumer. Use once.
+ * of its wire, and a result that of its operands. Only a value from outside has the type of its consumer, and a pin that nothing feeds has FORTE's first. Use once.
  */
 final class GenericTypes {
     /** Functions whose result has the type of their first input. */
-    private static final Set<String> LIKE_FIRST = Set.of("SHL", "SHR", "ROL", "ROR", "EXPT");
+    private static final Set<String> LIKE_FIRST =
+            Set.of("SHL", "SHR", "ROL", "ROR", "EXPT", "LEFT", "RIGHT", "MID", "INSERT", "DELETE", "REPLACE");
 
     /** Functions that pass on one of the inputs after their first, in its own type. */
     private static final Set<String> CHOOSING = Set.of("SEL", "MUX");
 
     /** Functions that pass on the input that wins, in its own type. */
     private static final Set<String> COMPETING = Set.of("MIN", "MAX", "LIMIT");
+
+    /** A pin starts with the first of these that it takes. */
+    private static final List<DataType> FIRST_TYPES =
+            types("SINT", "USINT", "BOOL", "TIME", "REAL", "CHAR", "STRING", "DATE");
+
+    private static final List<DataType> WIDER_TYPES = types("INT", "DINT", "LINT");
 
     private final List<Block> blocks;
 
@@ -34,6 +44,8 @@ final class GenericTypes {
     /** The pin of a subapplication from which an input has its first value. */
     private final Map<Pin, Pin> valued;
 
+    private final Set<Block> feedingGenericInputs = new HashSet<>();
+    private final Set<Pin> feedingTypedInputs = new HashSet<>();
     private final LimitedTotal steps = new LimitedTotal(Limit.ELEMENTS);
 
     GenericTypes(List<Block> all, Map<Pin, Pin> wires, Map<Pin, Pin> valued) {
@@ -42,24 +54,63 @@ final class GenericTypes {
                 .toList();
         this.wires = wires;
         this.valued = valued;
+        wires.forEach((to, from) -> {
+            if (to.variable().declared().isGeneric()) {
+                feedingGenericInputs.add(from.block());
+            } else {
+                feedingTypedInputs.add(from);
+            }
+        });
     }
 
+    private static List<DataType> types(String... names) {
+        return Stream.of(names).map(DataType::named).toList();
+    }
+
+    /** The pins that nothing feeds get their types last, since those say nothing of a value from outside. */
     void resolve() {
-        for (Block block : blocks) {
-            block.givenType().ifPresent(type -> generic(block.variables).forEach(variable -> give(variable, type)));
+        List<Variable> unfed = blocks.stream().flatMap(this::unfedPins).toList();
+        spreadTypes();
+        for (Variable pin : unfed) {
+            FIRST_TYPES.stream().filter(pin.declared()::accepts).findFirst().ifPresent(type -> give(pin, type));
         }
+        spreadTypes();
+        blocks.forEach(this::finish);
+    }
+
+    private void spreadTypes() {
         while (flowForward() || takeFromConsumers() || takeFromNeighbours()) {
             steps.spend(blocks.size(), blocks.getFirst().instance.location());
         }
-        blocks.forEach(this::finish);
+    }
+
+    /**
+     * A composite's pin takes the type of a destination that has one. And a zero that is only passed on to such destinations may as
+     * well have its neighbours' type.
+     */
+    private Stream<Variable> unfedPins(Block block) {
+        if (block.kind == Block.Kind.SUBAPPLICATION || block.kind == Block.Kind.ADAPTER) {
+            return Stream.empty();
+        }
+        List<Variable> passedOn = onlyPassesOn(block) ? operands(block) : List.of();
+        return block.variables.keySet().stream()
+                .filter(key ->
+                        block.inputs.containsKey(key) ? block.parent != null : block.kind == Block.Kind.COMPOSITE)
+                .map(key -> new Pin(block, key))
+                .filter(pin -> !wires.containsKey(pin) && !valued.containsKey(pin) && !feedingTypedInputs.contains(pin))
+                .map(Pin::variable)
+                .filter(variable -> variable.type().isGeneric()
+                        && !passedOn.contains(variable)
+                        && variable.cells().stream().allMatch(cell -> cell.initial.equals(StValue.ZERO)));
+    }
+
+    private boolean onlyPassesOn(Block block) {
+        return block.function().filter(CHOOSING::contains).isPresent() && !feedingGenericInputs.contains(block);
     }
 
     private boolean flowForward() {
         boolean changed = false;
         for (Block block : blocks) {
-            if (block.givenType().isPresent()) {
-                continue;
-            }
             for (String key : block.variables.keySet()) {
                 Pin pin = new Pin(block, key);
                 Pin source = wires.getOrDefault(pin, valued.get(pin));
@@ -88,7 +139,8 @@ final class GenericTypes {
     private boolean takeFromNeighbours() {
         for (Block block : blocks) {
             List<Variable> variables = generic(block.variables);
-            Optional<DataType> widest = block.hasAlgorithms() ? widest(variables) : Optional.empty();
+            Optional<DataType> widest =
+                    block.hasAlgorithms() ? widest(operands(block)).or(() -> widest(variables)) : Optional.empty();
             List<Variable> open = variables.stream()
                     .filter(variable -> variable.type().isGeneric())
                     .toList();
@@ -121,6 +173,9 @@ final class GenericTypes {
     }
 
     private void finish(Block block) {
+        if (onlyPassesOn(block)) {
+            widenChoices(block);
+        }
         for (Variable variable : generic(block.variables)) {
             for (Cell cell : variable.cells()) {
                 StValue fitted = cell.type.fit(cell.initial);
@@ -134,6 +189,19 @@ final class GenericTypes {
         block.function().ifPresent(function -> requireOneType(block, function));
     }
 
+    /** The inputs of a selection are never combined, so an INT and a UINT may both pass as a DINT. */
+    private static void widenChoices(Block block) {
+        List<Variable> choices = operands(block);
+        Predicate<DataType> holdsAll = type -> choices.stream().allMatch(choice -> type.accepts(choice.type()));
+        if (choices.stream().map(Variable::type).noneMatch(holdsAll)) {
+            WIDER_TYPES.stream()
+                    .filter(holdsAll)
+                    .findFirst()
+                    .ifPresent(type -> Stream.concat(choices.stream(), block.outputs.values().stream())
+                            .forEach(variable -> give(variable, type)));
+        }
+    }
+
     /** FORTE logs an error and has no result, unless one operand's type holds the other's. */
     private void requireOneType(Block block, String function) {
         DataType common = null;
@@ -145,23 +213,23 @@ final class GenericTypes {
             }
             if (common != null
                     && (CHOOSING.contains(function) || COMPETING.contains(function))
-                    && feedsGenericInput(block)) {
+                    && feedingGenericInputs.contains(block)) {
                 throw block.instance.unsupported("%s, whose result is now %s and now %s; give its inputs one type"
                         .formatted(block.path, common.name(), type.name()));
             } else if (common == null || type.accepts(common)) {
                 common = type;
             } else if (!common.accepts(type)) {
-                throw block.instance.error("%s gets the types %s and %s, of which neither holds the other; convert one"
-                        .formatted(block.path, common.name(), type.name()));
+                throw block.instance.error(
+                        "%s gets the types %s and %s, of which neither holds the other; convert one%s"
+                                .formatted(
+                                        block.path,
+                                        common.name(),
+                                        type.name(),
+                                        List.of(common, type).contains(FIRST_TYPES.getFirst())
+                                                ? ", or give a value to an empty input, which is SINT#0"
+                                                : ""));
             }
         }
-    }
-
-    private boolean feedsGenericInput(Block block) {
-        steps.spend(wires.size() / 100, block.instance.location());
-        return wires.entrySet().stream()
-                .anyMatch(wire -> wire.getValue().block() == block
-                        && wire.getKey().variable().declared().isGeneric());
     }
 
     private static List<Variable> generic(Map<String, Variable> variables) {

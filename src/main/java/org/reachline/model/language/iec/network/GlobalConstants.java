@@ -5,8 +5,6 @@ import com.google.common.collect.ListMultimap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.reachline.model.language.iec.files.NameScope;
 import org.reachline.model.language.iec.files.TypeFiles;
 import org.reachline.model.language.iec.files.XmlNode;
@@ -26,30 +24,32 @@ final class GlobalConstants {
         this.types = types;
     }
 
-    /** Takes a name in upper case, and the element that has it. A name that may mean different values is refused. */
-    Optional<XmlNode> find(String name, XmlNode user) {
+    /**
+     * Takes a name in upper case, and the element that has it. Returns those that it reaches in the best way: a constant of the
+     * same file, or else one by its name with the group, or else one by the older name, unless an import names another.
+     */
+    List<XmlNode> find(String name, XmlNode user) {
         String file = user.location().file();
         List<Constant> named =
                 visible.computeIfAbsent(file, _ -> visibleTo(user)).get(StLexer.simpleName(name));
         NameScope scope = types.scopeOf(user);
-        List<XmlNode> meant = named.stream()
+        List<Constant> meant = named.stream()
+                .filter(constant -> constant.declaration().location().file().equals(file))
                 .filter(constant ->
                         scope.mayMean(name, constant.inGroup()) || scope.mayMean(name, constant.inPackage()))
-                .map(Constant::declaration)
                 .toList();
-        List<XmlNode> own = meant.stream()
-                .filter(declaration -> declaration.location().file().equals(file))
-                .toList();
-        List<XmlNode> candidates = own.isEmpty() ? meant : own;
-        for (XmlNode other : candidates) {
-            if (!Stream.of("Type", "ArraySize", "InitialValue")
-                    .allMatch(
-                            part -> other.get(part).equals(candidates.getFirst().get(part)))) {
-                throw other.error("the constant %s has another value at %s"
-                        .formatted(name, candidates.getFirst().location()));
-            }
+        if (meant.isEmpty()) {
+            meant = scope.meant(name, named, Constant::inGroup);
         }
-        return candidates.stream().findFirst();
+        if (meant.isEmpty()) {
+            List<String> imports = scope.importsOf(name);
+            meant = imports.isEmpty()
+                    ? scope.meant(name, named, Constant::inPackage)
+                    : named.stream()
+                            .filter(constant -> imports.contains(constant.inPackage()))
+                            .toList();
+        }
+        return meant.stream().map(Constant::declaration).toList();
     }
 
     private ListMultimap<String, Constant> visibleTo(XmlNode user) {

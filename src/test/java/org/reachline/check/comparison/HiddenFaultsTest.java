@@ -115,6 +115,10 @@ final class HiddenFaultsTest {
                     "(?s)(property rule([^\n]*)#base.*)#heir",
                     "$1 remove property rule  property other $2"),
             Edit.adding(Member.Assignment.class, "#base", "set limit = 30"),
+            new Edit(
+                    Member.DerivedConstant.class,
+                    "(?s)constant limit = (\\d+)(.*)#base",
+                    "constant row = 0  constant limits[k in 0..1] = $1 + 30 * k  constant limit = limits[row] $2 set row = 1 #base"),
             Edit.adding(Member.MayNeverFire.class, "#press", "allow never_fires for shed"),
             Edit.adding(Member.LocalFairness.class, "#press", "fair finish"),
             new Edit(Member.PropertyRemoval.class, "(?s)(property rule[^\n]*#base.*)#heir", "$1 remove property rule"),

@@ -1,6 +1,7 @@
 package org.reachline.check.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.Maps;
 import java.nio.charset.StandardCharsets;
@@ -10,8 +11,10 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
+import org.reachline.testing.KnownIssue;
 
 /** A controller without a plant, against an older one. */
 final class ControllersAloneTest extends WithGate {
@@ -39,6 +42,8 @@ final class ControllersAloneTest extends WithGate {
               <ECTransition Source="Run" Destination="Idle" Condition="DONE"/>
             </ECC></BasicFB></FBType>
             """;
+
+    private static final String INPUT = "<InputVars><VarDeclaration Name=\"K\" Type=\"INT\"/></InputVars>";
 
     @Test
     void anotherTimeIsNoOtherSetting() {
@@ -92,10 +97,9 @@ final class ControllersAloneTest extends WithGate {
 
     @Test
     void theOldModelGetsOnlyTheOptionsOfWhatItHas() {
-        String input = "<InputVars><VarDeclaration Name=\"K\" Type=\"INT\"/></InputVars>";
         String revised = LOGIC.formatted(
                 "<Event Name=\"INIT\"><With Var=\"K\"/></Event>",
-                input,
+                INPUT,
                 "<ECTransition Source=\"Run\" Destination=\"Idle\" Condition=\"INIT[K > 1]\"/>");
         Sources old = files("Logic.fbt", LOGIC.formatted("", "", ""));
         Sources revision =
@@ -105,6 +109,18 @@ final class ControllersAloneTest extends WithGate {
         assertThat(OldModel.askedLike(revision, files("Logic.fbt", revised)).asked())
                 .isEqualTo(revision.asked());
         assertThat(weakened(old, revision)).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "the revision gets every --range, even one that only the old model needs",
+            failsWith = "there is no variable 'K'")
+    void aRevisionMayDropAnInputWithARange() {
+        List<String> options = List.of("range K=0..3");
+        Sources old = files("Logic.fbt", LOGIC.formatted("", INPUT, "")).withBlockOptions(options);
+        Sources revision = files("Logic.fbt", LOGIC.formatted("", "", "")).withBlockOptions(options);
+
+        assertThatCode(() -> ModelReader.parse(revision.withAgainst(old))).doesNotThrowAnyException();
     }
 
     private List<String> weakened(Sources old, Sources revised) {

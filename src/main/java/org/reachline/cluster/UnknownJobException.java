@@ -2,6 +2,7 @@ package org.reachline.cluster;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 
 /** No job has this id: it was never submitted, is no longer kept, or is on a disk that the catalog lacks. */
@@ -9,13 +10,15 @@ public final class UnknownJobException extends RuntimeException {
     private static final String START = "no such job: ";
 
     private final Duration retention;
+    private final boolean lost;
 
     public UnknownJobException(String job) {
-        this(job, Duration.ZERO);
+        this(job, Duration.ZERO, false);
     }
 
-    private UnknownJobException(String job, Duration retention) {
+    private UnknownJobException(String job, Duration retention, boolean lost) {
         super(START + job);
+        this.lost = lost;
         this.retention = retention;
     }
 
@@ -28,15 +31,31 @@ public final class UnknownJobException extends RuntimeException {
                                         ", but it may be missing: the catalog has started on an older disk, and lost jobs that were acknowledged after "
                                                 + changed + ". Ask the operator whether the later disk has been merged")
                                 .orElse(""),
-                retention);
+                retention,
+                false);
     }
 
     /** Takes over what another process has said of a job. A proxy may have said something else. */
     public static UnknownJobException asTold(String job, String message, Duration retention) {
-        return new UnknownJobException(message.startsWith(START) ? message.substring(START.length()) : job, retention);
+        return new UnknownJobException(
+                message.startsWith(START) ? message.substring(START.length()) : job, retention, false);
     }
 
-    /** Returns for how long jobs are kept at least. It is zero if that is not known. */
+    /** Stands for a job that cannot have expired. */
+    public static UnknownJobException lostSince(String job, Instant acknowledged) {
+        return new UnknownJobException(
+                "%s, though the cluster acknowledged it at %s, and it cannot have expired. The catalog has gone back to an older disk or backup. Tell the operator: the jobs return with the later disk, and tokens that were revoked since may work again"
+                        .formatted(job, acknowledged.truncatedTo(ChronoUnit.SECONDS)),
+                Duration.ZERO,
+                true);
+    }
+
+    /** Whether the cluster is known to be at fault, and not the id. */
+    public boolean isLost() {
+        return lost;
+    }
+
+    /** Returns for how long all jobs have been kept at least. It is zero if that is not known. */
     public Duration retention() {
         return retention;
     }

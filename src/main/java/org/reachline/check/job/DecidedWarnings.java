@@ -124,10 +124,15 @@ final class DecidedWarnings {
                 .toList();
     }
 
-    /** A cycle in a net's structure counts only if runs have fired its transitions. */
+    /** A cycle in a net's structure counts only if runs have fired its transitions, or one that has lost its moves has shown a cycle. */
     private List<Warning> cycles() {
         List<Share> seen = configurations()
                 .mapToObj(index -> {
+                    if (board.failure(new Question.NoZeroTimeCycle(index))
+                            .filter(Ruling.Failed::traceLeftOut)
+                            .isPresent()) {
+                        return shares.get(index);
+                    }
                     BitSet unfired = board.fired(index);
                     unfired.flip(0, nets.get(index).transitions().size());
                     return share(board, index, board.isEntered(index), unfired);

@@ -433,7 +433,7 @@ final class JobDriver implements Job {
         Interruption.untilInterrupted(tasks.agenda()::confirmEntries);
         List<Witness> met = new ArrayList<>(tasks.agenda().findings());
         met.addAll(tasks.agenda().searchUnanswered());
-        List<Witness> findings = new ArrayList<>();
+        List<Witness> findings = new ArrayList<>(tasks.agenda().timeLocks());
         met.forEach(witness ->
                 Interruption.untilInterrupted(() -> findings.addAll(properties.findingsAmong(List.of(witness)))));
         return findings;

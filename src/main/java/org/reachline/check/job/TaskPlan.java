@@ -258,6 +258,13 @@ final class TaskPlan {
                 .toList();
     }
 
+    /** Returns the same of time locks, which only a complete answer has. */
+    List<Witness> timeLocks() {
+        return TimeLocks.witnessesIn(properties, completeAnswers()).stream()
+                .filter(lock -> confirmations.entries().contains(lock.entry()))
+                .toList();
+    }
+
     /** Returns further findings, from a brief search of the groups that have no complete answer, or one that lacks paths. */
     List<Witness> searchUnanswered() {
         Set<Integer> traced = routesTo(confirmations.entries()).traced();

@@ -168,7 +168,9 @@ public final class JobWatcher implements AutoCloseable {
             return client.result(job, Duration.ZERO);
         } catch (UnknownJobException e) {
             return UnknownNames.hiddenIn(
-                    new Result.Unanswered(job, job, Status.INVALID, String.valueOf(e.getMessage())), client::masked);
+                    new Result.Unanswered(
+                            job, job, e.isLost() ? Status.FAILED : Status.INVALID, String.valueOf(e.getMessage())),
+                    client::masked);
         }
     }
 

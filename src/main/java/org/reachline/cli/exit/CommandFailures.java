@@ -54,6 +54,7 @@ public final class CommandFailures {
                 || ModelException.unreadableFileIn(cause).isPresent();
         say(err, namesNothing ? secrets.unusedHiddenIn(cause) : cause);
         return switch (failure) {
+            case UnknownJobException unknown when unknown.isLost() -> ExitCode.NO_VERDICT;
             case IllegalArgumentException _,
                     ModelException _,
                     UnknownJobException _,

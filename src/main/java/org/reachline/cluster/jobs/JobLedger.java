@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -44,6 +45,8 @@ import org.slf4j.LoggerFactory;
  * <p>A job stays for its whole retention. Its sources, verdicts and result are read from the catalog when they are needed.
  */
 public final class JobLedger {
+    private static final String FORGOTTEN_KEY = "clock/forgotten";
+
     private static final Logger LOG = LoggerFactory.getLogger(JobLedger.class);
     private static final int MOST_FORGOTTEN_AT_ONCE = 100;
 
@@ -65,6 +68,9 @@ public final class JobLedger {
     private final JobEndings endings;
     private final JobNotes notes;
 
+    /** By the {@link UptimeClock}, no job that has ended later has expired. It is null until one has. */
+    private @Nullable Long forgottenMillis;
+
     private Consumer<String> onEnd = _ -> {};
     private Consumer<LedgerEntry> onAdoption = _ -> {};
     private long nextSequence;
@@ -75,6 +81,9 @@ public final class JobLedger {
         admission = new JobAdmission(lead, limits, footprint);
         parts = new SourceParts(lead, footprint);
         notes = new JobNotes(lead);
+        forgottenMillis = lead.get(FORGOTTEN_KEY)
+                .map(value -> Records.read(value, Long.class))
+                .orElse(null);
         uptime = new UptimeClock(lead, environment);
         endings = new JobEndings(lead, uptime, footprint, job -> spec(job).sources());
 
@@ -258,16 +267,24 @@ public final class JobLedger {
             uptime.store(ended.size() < entries.size(), retention, notes::takeCosts);
         }
         Set<String> deletes = new HashSet<>();
-        for (LedgerEntry entry :
-                ended.keptFromBefore(uptime.nowMillis() - retention.toMillis(), MOST_FORGOTTEN_AT_ONCE)) {
+        long beforeMillis = uptime.nowMillis() - retention.toMillis();
+        for (LedgerEntry entry : ended.keptFromBefore(beforeMillis, MOST_FORGOTTEN_AT_ONCE)) {
             endings.forget(entry.job(), deletes);
             deletes.addAll(lead.sizes(JobKeys.MERGED_SUBMISSION + entry.job().id() + "/")
                     .keySet());
             remove(entry, deletes);
         }
         if (!deletes.isEmpty()) {
-            write(Map.of(), deletes, () -> {});
+            forgottenMillis = Math.max(beforeMillis, Objects.requireNonNullElse(forgottenMillis, beforeMillis));
+            write(Map.of(FORGOTTEN_KEY, Records.write(forgottenMillis)), deletes, () -> {});
         }
+    }
+
+    /** Returns an age below which no job has expired. It is less than the retention for a while after that has been raised. */
+    public Duration leastAgeOfExpired(Duration retention) {
+        return forgottenMillis == null
+                ? retention
+                : Duration.ofMillis(Math.clamp(uptime.nowMillis() - forgottenMillis, 0, retention.toMillis()));
     }
 
     private void keepAsLongAs(LedgerEntry entry, LeftoverJob found, Map<String, byte[]> puts) {

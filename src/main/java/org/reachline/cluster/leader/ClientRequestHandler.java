@@ -305,6 +305,7 @@ public final class ClientRequestHandler {
                         HistoryGaps.olderDisk(catalog),
                         catalog.get(RetentionLedger.KEY)
                                 .map(RetentionLedger::keptIn)
+                                .map(ledger::leastAgeOfExpired)
                                 .orElse(Duration.ZERO)));
     }
 

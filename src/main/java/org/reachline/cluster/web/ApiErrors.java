@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 final class ApiErrors {
     static final String INTERNAL = "internal error; this member's log has the cause";
 
-    /** Comes with an unknown job, and has the seconds for which jobs are kept. A client can so tell a lost job from one that has expired. */
+    /** Comes with an unknown job, and has the seconds for which all jobs have been kept. A client can so tell a lost job from one that has expired. */
     static final String RETENTION_HEADER = "X-Reachline-Retention";
 
     private static final Logger LOG = LoggerFactory.getLogger(ApiErrors.class);

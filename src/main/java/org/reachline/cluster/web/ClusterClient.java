@@ -11,7 +11,6 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -245,9 +244,7 @@ public final class ClusterClient implements AutoCloseable {
                 .filter(acknowledged ->
                         Duration.between(acknowledged, Instant.now()).abs().compareTo(retention) < 0)
                 .ifPresent(acknowledged -> {
-                    throw new RefusedException(
-                            "no such job: %s, though the cluster acknowledged it at %s, and it cannot have expired. The catalog has gone back to an older disk or backup. Tell the operator: the jobs return with the later disk, and tokens that were revoked since may work again"
-                                    .formatted(job, acknowledged.truncatedTo(ChronoUnit.SECONDS)));
+                    throw UnknownJobException.lostSince(job, acknowledged);
                 });
     }
 

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.DecidedConfiguration;
+import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -21,7 +22,9 @@ import org.reachline.cluster.local.LocalChecker;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decisions;
 import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Question;
 import org.reachline.decide.Resources;
+import org.reachline.decide.Ruling;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Property;
@@ -38,6 +41,12 @@ import org.reachline.testing.RandomModels;
 
 class DecidedResultTest {
     private static final JobLabel LABEL = JobLabel.of("model", "job", Duration.ZERO);
+    private static final String LOOP = """
+            module Loop { place start = 1, a, b, timer = 1
+              transition begin : start[3, inf] -> a  transition ring : timer[7, 7] -> timer
+              transition there : a -> b  transition again : b -> a }
+            configuration Cell { instance loop : Loop }
+            """;
 
     @TempDir
     Path data;
@@ -139,6 +148,32 @@ class DecidedResultTest {
         assertThat(decided.unjudgedWarnings()).contains("never_entered", "never_fires");
         assertThat(Json.write(decided)).doesNotContain("\"states\"", "\"edges\"");
         assertThat(ExitCode.of(decided)).isEqualTo(ExitCode.NO_VERDICT);
+    }
+
+    @Test
+    void aTimeLockOfACountedConfigurationFailsThoughAnotherMeetsTheLimit() {
+        ParsedModel parsed = ModelReader.parse(Models.sources(LOOP + """
+                module Counter { place ready = 1, made  transition make : ready[1, 1] -> ready + made when made < 1000 }
+                configuration Line { instance counter : Counter }
+                switch go : Cell -> Line when loop.start
+                initial Cell  allow time_lock_undecided  allow deadlock in Line
+                """));
+
+        Result result = check(parsed, new CheckOptions(false, CheckOptions.Method.AUTO, 0, 500, false, 5_000));
+
+        assertThat(result).isInstanceOf(Result.Decided.class);
+        assertThat(Findings.of(result)).extracting(Finding::rule).contains("no_time_lock");
+    }
+
+    @Test
+    void aDeniedCycleFailsThoughItsRunHasLostItsMoves() {
+        Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources(LOOP + "deny zero_time_cycle"))));
+        board.fail(new Question.NoZeroTimeCycle(0), Ruling.Failed.withoutTrace("a random walk", 0));
+
+        Result.Decided decided = new DecidedResult(LABEL, board, CountEvidence.ofGoals(Map.of()), Map.of(), false, 0)
+                .result("open", null);
+
+        assertThat(Findings.of(decided)).extracting(Finding::rule).contains("zero_time_cycle");
     }
 
     private Result.Complete count(ParsedModel parsed) {

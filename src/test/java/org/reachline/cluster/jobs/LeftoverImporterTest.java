@@ -275,7 +275,7 @@ class LeftoverImporterTest {
         assertThat(catalog.holds(id)).isTrue();
         catalog.merge(other.asLeftover());
         catalog.pass(Duration.ofMinutes(4));
-        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime", "clock/forgotten");
     }
 
     @ParameterizedTest
@@ -296,7 +296,7 @@ class LeftoverImporterTest {
                     .hasValue("result");
         }
         catalog.pass(Duration.ofMinutes(62));
-        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime", "clock/forgotten");
     }
 
     @Test
@@ -308,7 +308,7 @@ class LeftoverImporterTest {
 
         catalog.pass(Duration.ofMinutes(62));
 
-        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime", "clock/forgotten");
     }
 
     /** Each member of the other catalog has a copy, and a damaged one is merged after each start. */
@@ -330,7 +330,7 @@ class LeftoverImporterTest {
             catalog.takeOver();
         }
         catalog.pass(Duration.ofMinutes(62));
-        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime", "clock/forgotten");
     }
 
     @Test
@@ -496,7 +496,7 @@ class LeftoverImporterTest {
         catalog.pass(Duration.ofMinutes(4));
         assertThat(List.of(older, own)).filteredOn(catalog::holds).containsExactly(own);
         catalog.pass(Duration.ofMinutes(20));
-        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime", "clock/forgotten");
     }
 
     @Test
@@ -505,7 +505,7 @@ class LeftoverImporterTest {
         catalog.merge(other.asLeftover());
         catalog.takeOver();
         catalog.pass(Duration.ofMinutes(62));
-        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime", "clock/forgotten");
     }
 
     @ParameterizedTest

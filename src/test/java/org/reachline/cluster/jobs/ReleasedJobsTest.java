@@ -67,7 +67,7 @@ class ReleasedJobsTest {
             assertThat(ledger.jobs.endedJobs()).isEqualTo(6);
             ledger.pass(Duration.ofMinutes(2));
             assertThat(Sets.difference(ledger.lead.sizes("").keySet(), markOfTheRestore))
-                    .isSubsetOf("catalog/former-members", "clock/uptime");
+                    .isSubsetOf("catalog/former-members", "clock/uptime", "clock/forgotten");
         }
     }
 

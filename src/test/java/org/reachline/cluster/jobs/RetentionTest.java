@@ -121,12 +121,22 @@ class RetentionTest {
         assertThat(ledger.retention.review(members)).hasValue(Duration.ofMillis(900));
     }
 
+    @Test
+    void aRaisedRetentionVouchesForNoJobThatExpiredUnderTheOldOne() {
+        Duration raised = Duration.ofDays(30);
+        assertThat(ledger.jobs.leastAgeOfExpired(raised)).isEqualTo(raised);
+        assertStaysForItsRetention(ledger.finish(submission("key", 1)));
+        ledger.takeOver();
+
+        assertThat(ledger.jobs.leastAgeOfExpired(raised)).isBetween(MOST_OF_IT, MOST_OF_IT.plus(THE_REST));
+    }
+
     private void assertStaysForItsRetention(String... jobs) {
         ledger.pass(MOST_OF_IT);
         assertThat(jobs).allMatch(ledger::holds);
         ledger.pass(THE_REST);
         assertThat(jobs).noneMatch(ledger::holds);
-        assertThat(ledger.lead.sizes("")).containsOnlyKeys("clock/uptime");
+        assertThat(ledger.lead.sizes("")).containsOnlyKeys("clock/uptime", "clock/forgotten");
     }
 
     private static Submission submission(String key, int content) {

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.CatalogAdmin;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.node.Node;
@@ -85,12 +84,16 @@ class KnownMembersTest {
                 Thread.sleep(50);
             }
             // The leader stores the retention at its next housekeeping.
-            while (lost && catchThrowable(() -> later.result(job, Duration.ZERO)) instanceof UnknownJobException) {
+            while (lost
+                    && catchThrowable(() -> later.result(job, Duration.ZERO)) instanceof UnknownJobException unknown
+                    && !unknown.isLost()) {
                 Thread.sleep(50);
             }
 
             assertThatThrownBy(() -> later.result(job, Duration.ZERO))
-                    .isInstanceOf(lost ? RefusedException.class : UnknownJobException.class)
+                    .isInstanceOfSatisfying(
+                            UnknownJobException.class,
+                            unknown -> assertThat(unknown.isLost()).isEqualTo(lost))
                     .matches(failure -> String.valueOf(failure.getMessage()).contains("has gone back") == lost);
             assertThatThrownBy(() -> later.result("never-submitted", Duration.ZERO))
                     .isInstanceOf(UnknownJobException.class);

@@ -8,6 +8,11 @@ public interface CheckpointLog {
     /** How many of the newest entries a log keeps. */
     int KEPT = 3;
 
+    /** Tells whether an entry stands for no checkpoint, but gives up all those before it. */
+    static boolean givesUpEarlier(byte[] entry) {
+        return entry.length == 0;
+    }
+
     /** Returns the entries committed before this attempt began, newest first. */
     List<byte[]> entries();
 

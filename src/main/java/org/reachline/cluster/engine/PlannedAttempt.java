@@ -71,7 +71,7 @@ public final class PlannedAttempt implements Engine.Coordinator {
                     members,
                     attempt.spares(),
                     () -> maySpill,
-                    new PastFaults(attempt.afterFailure() && !local, attempt.absentMillis()))));
+                    new PastFaults(attempt.afterFailure() && !local, attempt.lastTry(), attempt.absentMillis()))));
             return exploration.join();
         });
         if (attempt.afterFailure() && !local) {

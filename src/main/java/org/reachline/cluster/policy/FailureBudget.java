@@ -50,6 +50,11 @@ public final class FailureBudget {
         return spent < ALLOWANCE;
     }
 
+    /** Tells whether one more such failure would be the last. */
+    public boolean endsWith(Failure failure) {
+        return spent + failure.cost >= ALLOWANCE;
+    }
+
     /** Forgets all failures, since the work has got further. */
     public void renew() {
         spent = 0;

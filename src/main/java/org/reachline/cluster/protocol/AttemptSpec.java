@@ -15,6 +15,7 @@ import org.reachline.platform.transport.Peer;
  * @param spares other nodes, for copies of checkpoints
  * @param afterFailure whether an earlier attempt failed, as opposed to being suspended
  * @param maySpill whether its states may go to disk, since no group has enough memory
+ * @param lastTry whether the task fails if this attempt lacks disk
  * @param absentMillis by name, for how long the nodes that may hold its checkpoints have been missing
  */
 public record AttemptSpec(
@@ -26,6 +27,7 @@ public record AttemptSpec(
         RunRole role,
         boolean afterFailure,
         boolean maySpill,
+        boolean lastTry,
         Map<String, Long> absentMillis) {
     public AttemptSpec(
             String job,
@@ -36,7 +38,7 @@ public record AttemptSpec(
             RunRole role,
             boolean afterFailure,
             boolean maySpill) {
-        this(job, task, number, members, spares, role, afterFailure, maySpill, Map.of());
+        this(job, task, number, members, spares, role, afterFailure, maySpill, false, Map.of());
     }
 
     /** Returns the name under which a task's run in some lane is dropped. A search goes by that of its task, as its files do. */
@@ -49,6 +51,6 @@ public record AttemptSpec(
     }
 
     public AttemptSpec withMembers(List<Assignment.Member> group) {
-        return new AttemptSpec(job, task, number, group, spares, role, afterFailure, maySpill, absentMillis);
+        return new AttemptSpec(job, task, number, group, spares, role, afterFailure, maySpill, lastTry, absentMillis);
     }
 }

@@ -20,6 +20,7 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.explore.CheckpointLog;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
@@ -104,6 +105,7 @@ final class Attempts {
                 run.role(),
                 afterFailure,
                 attempt.maySpill,
+                run.retries.isLastTry(),
                 saved.isEmpty() ? Map.of() : fleet.absentMillis(environment.nowMillis()));
         shortages.reviewSpilling();
         attempt.coordinator().send(new LeaderOrder.Start(spec, saved));
@@ -179,7 +181,8 @@ final class Attempts {
 
     void commit(Attempt attempt, Report.Commit commit) {
         attempt.savedMillis = environment.nowMillis();
-        if (attempt.run.retries.checkpointed(attempt.progress.states())) {
+        if (!CheckpointLog.givesUpEarlier(commit.entry())
+                && attempt.run.retries.checkpointed(attempt.progress.states())) {
             attempt.run.suspicion.progressed();
         }
         CheckpointLedger.Mark mark =

@@ -38,6 +38,11 @@ final class RetryPolicy {
         return budget.spend(kind);
     }
 
+    /** Whether no attempt would follow one that lacks disk. */
+    boolean isLastTry() {
+        return budget.endsWith(FailureBudget.Failure.DISK_FULL);
+    }
+
     void pauseUntil(long millis) {
         retryAtMillis = millis;
     }

@@ -68,6 +68,11 @@ final class Checkpoints {
     /** The deletions by which it has made room on the disks. */
     private @Nullable CompletableFuture<Void> madeRoom;
 
+    /** The run's states need all of its room on the disks. */
+    private boolean forgone;
+
+    private boolean deletionDue;
+    private Runnable afterCommit = () -> {};
     private @Nullable Draft draft;
     private boolean announced;
     private boolean committing;
@@ -189,16 +194,62 @@ final class Checkpoints {
             return false;
         }
         abandonDraft();
-        List<Peer> nodes = SearchParty.nodesOf(workers.get());
-        Sweep sweep = collectGarbage(new CheckpointId(session.attempt(), lastNumber + 1), nodes, 1);
-        madeRoom = CompletableFuture.allOf(
-                nodes.stream().map(node -> session.files().sweep(node, sweep)).toArray(CompletableFuture<?>[]::new));
+        sweep(SearchParty.nodesOf(workers.get()), 1);
         return true;
     }
 
-    /** Runs something once no deletion of {@link #makeRoom} is under way. */
-    void onceRoomIsMade(Runnable then) {
-        if (madeRoom == null) {
+    /** Decides to do without checkpoints for the rest of the attempt. Returns whether that may make room, which is once at most. */
+    boolean forgo() {
+        if (forgone || (committed.isEmpty() && lastNumber == 0)) {
+            return false;
+        }
+        forgone = true;
+        deletionDue = true;
+        return true;
+    }
+
+    boolean forgone() {
+        return forgone;
+    }
+
+    /** The log gives them up first. It refuses if a later attempt has begun, which may stand on one. */
+    private void deleteAll(List<Peer> nodes, Runnable then) {
+        committing = true;
+        coordinator.await(
+                log.commit(new byte[0]),
+                _ -> {
+                    LOG.info(
+                            "Run {} gives up its checkpoints and starts over, since its states need their room",
+                            session.run());
+                    committing = false;
+                    basis = null;
+                    inDoubt = null;
+                    earlierLogs = List.of();
+                    stranded.clear();
+                    sweep(nodes, 0);
+                    onceRoomIsMade(nodes, then);
+                },
+                cause -> {
+                    LOG.warn("the checkpoints were not given up: {}", cause.toString());
+                    committing = false;
+                    then.run();
+                });
+    }
+
+    private void sweep(List<Peer> nodes, int mostKept) {
+        Sweep sweep = collectGarbage(new CheckpointId(session.attempt(), lastNumber + 1), nodes, mostKept);
+        madeRoom = CompletableFuture.allOf(
+                nodes.stream().map(node -> session.files().sweep(node, sweep)).toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Runs something once what {@link #makeRoom} or {@link #forgo} have given up is deleted from some nodes, whose workers have left. */
+    void onceRoomIsMade(List<Peer> nodes, Runnable then) {
+        if (deletionDue && committing) {
+            afterCommit = () -> onceRoomIsMade(nodes, then);
+        } else if (deletionDue) {
+            deletionDue = false;
+            deleteAll(nodes, then);
+        } else if (madeRoom == null) {
             then.run();
         } else {
             coordinator.await(madeRoom, _ -> then.run(), _ -> then.run());
@@ -320,19 +371,25 @@ final class Checkpoints {
                             session.run(),
                             session.attempt(),
                             pointer.id().manifest());
-                    committing = false;
-
                     inDoubt = null;
                     learn(pointer, manifest);
                     committed.push(pointer);
                     stranded.removeIf(one -> one.pointer().states() < pointer.states());
                     resume(pointer, manifest);
+                    endCommit();
                 },
                 this::giveUp);
     }
 
     private void giveUp(Throwable cause) {
         LOG.warn("a checkpoint was not saved: {}", cause.toString());
+        endCommit();
+    }
+
+    private void endCommit() {
         committing = false;
+        Runnable waiting = afterCommit;
+        afterCommit = () -> {};
+        waiting.run();
     }
 }

@@ -128,7 +128,7 @@ public final class Coordinator extends Actor {
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch());
         starts = new SearchStarts(session, this, options, parts, recovery, scouting, contest, () -> searching);
-        remedies = new RoomRemedies(parts, scouting, starts);
+        remedies = new RoomRemedies(parts, scouting, starts, assignment.faults().lastTry());
         result = new AttemptOutcome(session, parts, this::paths);
         startNanos = session.nanoTime();
         if (!checkpoints.committed().isEmpty()) {
@@ -356,7 +356,15 @@ public final class Coordinator extends Actor {
         if (failure.sender() != SearchParty.COORDINATOR && remedies.goesOnAfter(limit, afterCount)) {
             LoggerFactory.getLogger(Coordinator.class)
                     .debug("going back to the checkpoint for more room: {}", limit.getMessage());
-            restartWith(() -> checkpoints.onceRoomIsMade(() -> recovery.findNewest(starts::startFrom)));
+            List<Peer> nodes = SearchParty.nodesOf(roster.ready());
+            restartWith(() -> checkpoints.onceRoomIsMade(nodes, () -> {
+                if (checkpoints.forgone() && checkpoints.committed().isEmpty()) {
+                    recovery.startAfresh(ledger.encoding());
+                    starts.startFrom(ledger.newStart(ledger.encoding()));
+                } else {
+                    recovery.findNewest(starts::startFrom);
+                }
+            }));
             return;
         }
         Optional<byte[]> other = afterCount == null ? spill.takeLastResort(limit.reason()) : Optional.empty();

@@ -3,6 +3,7 @@ package org.reachline.explore.coordinator;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.model.task.JudgingRules;
@@ -40,10 +41,13 @@ record Pointer(
         return new Stranded(new Pointer(release, id, manifest, busyNanos, states, List.of(), earlierLogs), missing);
     }
 
-    /** Reads the entries of a log, and passes over those of another format. */
+    /** Reads the entries of a log that are not given up, and passes over those of another format. */
     static List<Pointer> readAll(List<byte[]> entries) {
         List<Pointer> pointers = new ArrayList<>();
         for (byte[] entry : entries) {
+            if (CheckpointLog.givesUpEarlier(entry)) {
+                break;
+            }
             try {
                 pointers.add(Cbor.read(entry, Pointer.class));
             } catch (UncheckedIOException _) {

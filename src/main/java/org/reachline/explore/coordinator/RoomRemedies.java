@@ -11,9 +11,12 @@ final class RoomRemedies {
     private final SpillPolicy spill;
     private final Scouting scouting;
     private final SearchStarts starts;
+    private final boolean lastTry;
     private @Nullable NoVerdictException lackOfClaim;
 
-    RoomRemedies(SearchController.Parts parts, Scouting scouting, SearchStarts starts) {
+    /** Only a {@code lastTry} gives up its newest checkpoint, since a later attempt might resume that with more room. */
+    RoomRemedies(SearchController.Parts parts, Scouting scouting, SearchStarts starts, boolean lastTry) {
+        this.lastTry = lastTry;
         this.parts = parts;
         this.scouting = scouting;
         this.starts = starts;
@@ -32,6 +35,11 @@ final class RoomRemedies {
                 findsMoreMemory(afterCount != null) || (spill.isExhausted() && passesOverClaim(limit, afterCount));
             case DISK_FULL -> {
                 boolean roomier = spill.spilling() && parts.checkpoints().makeRoom();
+                if (lastTry
+                        && spill.spilling()
+                        && (roomier || parts.checkpoints().forgo())) {
+                    yield true;
+                }
                 yield passesOverClaim(limit, afterCount) || roomier;
             }
             case OVER_BUDGET -> passesOverClaim(limit, afterCount);

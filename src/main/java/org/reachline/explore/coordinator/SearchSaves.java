@@ -53,7 +53,7 @@ final class SearchSaves {
         return !parts.checkpoints().busy()
                 && (parts.handle().suspending()
                         || (saveWanted && !savedAsWanted)
-                        || spacing.isDue(alone, spread, session.nanoTime()));
+                        || (!parts.checkpoints().forgone() && spacing.isDue(alone, spread, session.nanoTime())));
     }
 
     void save() {
@@ -126,6 +126,7 @@ final class SearchSaves {
     /** The search is over. Begins a last checkpoint if one is due, and returns whether it has. */
     boolean saveBeforeCount() {
         boolean due = !savedAtEnd
+                && !parts.checkpoints().forgone()
                 && !parts.checkpoints().busy()
                 && spacing.isDueBeforeCount(!session.space().task().claims().isEmpty(), session.nanoTime());
         if (due) {

@@ -38,6 +38,9 @@ public interface RunFiles {
     /** Returns files on this node whose names have a prefix. Unlike all others, their calls block. */
     SpillFiles spillFiles(String prefix);
 
+    /** Deletes the states that the attempts before one have left on this node's disk. Later {@link #spillFiles} are written only after that. */
+    void deleteSpilledBefore(long attempt);
+
     /** Deletes the garbage on a node, if it can be reached. */
     CompletableFuture<?> sweep(Peer node, Sweep sweep);
 

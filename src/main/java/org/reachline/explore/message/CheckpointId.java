@@ -29,6 +29,11 @@ public record CheckpointId(long attempt, int number) {
         return SPILL + "-" + attempt + "-log-" + worker + "-";
     }
 
+    /** Whether a file holds the states that an attempt before some other had on disk. */
+    public static boolean isSpilledBefore(long attempt, String file) {
+        return file.startsWith(SPILL) && attemptOfLog(file).orElse(attempt) < attempt;
+    }
+
     /** Returns the attempt that wrote the files with a prefix, if they are a log. */
     public static OptionalLong attemptOfLog(String prefix) {
         Matcher name = FILE_NAME.matcher(prefix);

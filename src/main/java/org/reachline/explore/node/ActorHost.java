@@ -209,8 +209,12 @@ public final class ActorHost {
             return null;
         }
         interrupt(run, number - 1);
-        return running.computeIfAbsent(
-                run, _ -> new Attempt(new SearchSession(environment, run, number, plan, this::deliver)));
+        return running.computeIfAbsent(run, _ -> {
+            SearchSession session = new SearchSession(environment, run, number, plan, this::deliver);
+            // Workers delete their states on disk as they leave, but not if their process is killed.
+            session.files().deleteSpilledBefore(number);
+            return new Attempt(session);
+        });
     }
 
     private void spawnCoordinator(Attempt attempt, Actor actor) {

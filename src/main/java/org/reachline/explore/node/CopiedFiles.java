@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
 import org.reachline.explore.shard.SpillFiles;
@@ -36,6 +37,9 @@ final class CopiedFiles implements RunFiles {
 
     /** The files that this node's disk has refused, each with the nodes that took it instead. */
     private final Map<String, List<Peer>> displaced = new ConcurrentHashMap<>();
+
+    /** Completes once the states of earlier attempts no longer take room on this node's disk. */
+    private volatile CompletableFuture<?> cleared = CompletableFuture.completedFuture(null);
 
     /** Syncs run apart, so that the reads and writes that workers wait for do not queue behind them. */
     CopiedFiles(
@@ -177,7 +181,15 @@ final class CopiedFiles implements RunFiles {
 
     @Override
     public SpillFiles spillFiles(String prefix) {
-        return new FolderSpillFiles(folders, run, prefix);
+        return new FolderSpillFiles(folders, run, prefix, cleared);
+    }
+
+    @Override
+    public void deleteSpilledBefore(long attempt) {
+        cleared = CompletableFuture.runAsync(
+                        () -> folders.deleteAll(run, name -> CheckpointId.isSpilledBefore(attempt, name)), disk)
+                // The next sweep finds what stays behind.
+                .exceptionally(_ -> null);
     }
 
     private boolean isSelf(Peer peer) {

@@ -1,16 +1,23 @@
 package org.reachline.explore.node;
 
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.platform.failure.NoVerdictException;
 
-/** A worker's spilled states, in its run's folder. They leave room on the disk for the catalog and the store. */
-record FolderSpillFiles(RunFolders folders, String run, String prefix) implements SpillFiles {
+/**
+ * A worker's spilled states, in its run's folder. They leave room on the disk for the catalog and the store.
+ *
+ * @param cleared completes once those of earlier attempts are deleted
+ */
+record FolderSpillFiles(RunFolders folders, String run, String prefix, CompletableFuture<?> cleared)
+        implements SpillFiles {
     private static final long SPARED_BYTES = 256 << 20;
 
     @Override
     public void write(long number, byte[] content) {
+        cleared.join();
         try {
             folders.write(run, prefix + number, content);
         } catch (UncheckedIOException e) {

@@ -11,15 +11,19 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.GraphShelf;
 import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.explore.PastFaults;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.StateSpaces;
 import org.reachline.model.task.CheckOptions;
@@ -47,6 +51,9 @@ public final class LocalExplorer implements AutoCloseable {
     public static final Peer SELF = NoLinks.SELF;
 
     private static final Duration ABANDONED_AFTER = Duration.ofDays(3);
+
+    /** There is no other disk to try. */
+    private static final PastFaults ONLY_TRY = new PastFaults(false, true, Map.of());
 
     private final Path folder;
     private final MemoryPool memory;
@@ -96,8 +103,8 @@ public final class LocalExplorer implements AutoCloseable {
                 place.locks().holdRunOf(runKey(task, given.options().method()));
         String run = held.run();
         lastAttempt = Math.max(lastAttempt + 1, System.currentTimeMillis());
-        Assignment assignment =
-                new Assignment(run, lastAttempt, task, given.options(), given.members(), List.of(), given.maySpill());
+        Assignment assignment = new Assignment(
+                run, lastAttempt, task, given.options(), given.members(), List.of(), given.maySpill(), ONLY_TRY);
         Exploration exploration = place.node()
                 .start(assignment, new FileCheckpointLog(place.folders().folderOf(run), task, saved));
         return new Local(
@@ -157,13 +164,17 @@ public final class LocalExplorer implements AutoCloseable {
     }
 
     private record Workplace(LocalRunLocks locks, RunFolders folders, NodeExplorer node) {
+        /** Deletes the old runs that no process holds, and the states that killed checks have left on disk in newer ones. */
         void discardAbandoned() {
+            Predicate<String> spilled = name -> CheckpointId.isSpilledBefore(Long.MAX_VALUE, name);
             Instant oldest = Instant.now().minus(ABANDONED_AFTER);
             try {
                 for (String run : folders.runs()) {
                     if (Instant.ofEpochMilli(folders.folderOf(run).toFile().lastModified())
                             .isBefore(oldest)) {
                         locks.hold(run).ifPresent(held -> release(held, false));
+                    } else if (folders.names(run).stream().anyMatch(spilled)) {
+                        locks.hold(run).ifPresent(held -> held.release(() -> folders.deleteAll(run, spilled)));
                     }
                 }
             } catch (IOException | UncheckedIOException e) {

@@ -83,6 +83,23 @@ class NodeDiskTest {
         assertThat(cluster.attempts).hasSize(2);
     }
 
+    @Test
+    void onlyTheAttemptAfterWhichAFullDiskFailsTheJobMayGiveUpItsCheckpoints() {
+        Simulation cluster = Simulation.settled(1);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, 1e8)));
+        for (int second = 0; second < 300; second++) {
+            cluster.time.pass(1_000);
+            cluster.attempts.forEach(attempt -> attempt.ending()
+                    .complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.DISK_FULL, "nearly full")));
+        }
+
+        assertThat(client.result().status()).isEqualTo(Status.FAILED);
+        assertThat(cluster.attempts)
+                .hasSizeGreaterThan(1)
+                .filteredOn(attempt -> attempt.spec.lastTry())
+                .containsExactly(cluster.attempts.getLast());
+    }
+
     /** The first nodes have room. If the cluster is so large that they take no tasks, the job fails with the cause. */
     @ParameterizedTest
     @CsvSource({"12, 3, COMPLETE", "12, 1, COMPLETE", "24, 3, COMPLETE", "24, 1, FAILED", "200, 3, FAILED"})

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.explore.InterruptedAttemptException;
@@ -15,7 +16,7 @@ class FolderSpillFilesTest {
     Path folder;
 
     private FolderSpillFiles files() {
-        return new FolderSpillFiles(new RunFolders(folder), "run", "spill-");
+        return new FolderSpillFiles(new RunFolders(folder), "run", "spill-", CompletableFuture.completedFuture(null));
     }
 
     @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.StateSpace;
@@ -195,6 +196,28 @@ class LocalExplorerTest {
 
         try (LocalExplorer second = explorer(memory)) {
             Grids.assertExplored(second.start(task, OPTIONS, 2).outcome().join(), 6, 14);
+        }
+    }
+
+    @Test
+    void theStatesThatKilledChecksLeftOnDiskAreDeletedButNoCheckpointAndNothingInUse() throws IOException {
+        RunFolders folders = new RunFolders(folder);
+        String states = CheckpointId.spillPrefix(1, 0) + 0;
+        String manifest = new CheckpointId(1, 1).manifest();
+        try (LocalRunLocks others = LocalRunLocks.open(folder, folder);
+                LocalExplorer explorer = explorer(memory)) {
+            LocalRunLocks.Held killed = others.holdRunOf(new byte[] {1});
+            LocalRunLocks.Held live = others.holdRunOf(new byte[] {2});
+            for (String run : List.of(killed.run(), live.run())) {
+                folders.write(run, states, new byte[1]);
+                folders.write(run, manifest, new byte[1]);
+            }
+            killed.release(() -> {});
+
+            explorer.start(Grids.grid(2, 3), OPTIONS, 1).outcome().join();
+
+            assertThat(folders.names(killed.run())).containsExactly(manifest);
+            assertThat(folders.names(live.run())).containsExactlyInAnyOrder(manifest, states);
         }
     }
 

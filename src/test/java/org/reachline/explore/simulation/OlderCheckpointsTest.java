@@ -3,19 +3,20 @@ package org.reachline.explore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Failures;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.PastFaults;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -62,9 +63,6 @@ final class OlderCheckpointsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "only a checkpoint sweeps away the states that a killed attempt had on disk",
-            failsWith = "the files beside the new attempt's")
     void theStatesOfAKilledAttemptAreDeletedBeforeTheNextNeedsTheirRoom() {
         SimulatedDisk disk = world.node(world.peers.getFirst()).disk;
         String leftBehind = CheckpointId.spillPrefix(0, 0) + "0";
@@ -73,6 +71,63 @@ final class OlderCheckpointsTest {
         world.timeline.runUntil(() -> exploration.progress().states() > 0, Duration.ofHours(1));
 
         assertThat(disk.names()).as("the files beside the new attempt's").doesNotContain(leftBehind);
+    }
+
+    @Test
+    void theLastTryStartsOverWithoutCheckpointsIfItsStatesNeedTheirRoom() {
+        Exploration exploration = lastTryAfter(countAndFillDisk());
+        finishWithRoomFor(0, exploration);
+
+        assertThat(world.awaitRightOutcome(exploration).missingPaths()).isZero();
+        assertThat(world.node(world.peers.getFirst()).disk.names()).isEmpty();
+    }
+
+    @Test
+    void theLastTryKeepsTheNewestIfThatFits() {
+        Exploration exploration = lastTryAfter(countAndFillDisk());
+        finishWithRoomFor(1, exploration);
+
+        assertThat(world.awaitRightOutcome(exploration).work().resumedStates()).isPositive();
+        assertThat(checkpointsOnDisk()).isPositive();
+    }
+
+    @Test
+    void theLastTryEndsIfNothingFits() {
+        Exploration exploration = lastTryAfter(countAndFillDisk());
+        finishWithRoomFor(-1, exploration);
+
+        assertThat(exploration.outcome().exceptionNow())
+                .matches(failure -> Failures.hasReason(failure, NoVerdictException.Reason.DISK_FULL));
+    }
+
+    @Test
+    void aTryThatTheLogHasFencedLeavesTheNewest() {
+        Exploration exploration = lastTryAfter(countAndFillDisk());
+        world.catalog.refusing = true;
+        finishWithRoomFor(0, exploration);
+
+        assertThat(exploration.outcome()).isCompletedExceptionally();
+        world.catalog.refusing = false;
+        world.spillRefusal = null;
+        ballast.close();
+        assertThat(world.awaitRightOutcome(start()).work().resumedStates()).isPositive();
+    }
+
+    @Test
+    void anAttemptAfterTheyWereGivenUpStartsOver() {
+        Exploration exploration = lastTryAfter(countAndFillDisk());
+        finishWithRoomFor(-1, exploration);
+        world.spillRefusal = null;
+        ballast.close();
+
+        assertThat(world.awaitRightOutcome(start()).work().resumedStates()).isZero();
+    }
+
+    private Exploration lastTryAfter(Exploration earlier) {
+        earlier.cancel();
+        world.timeline.runUntil(earlier.outcome()::isDone, Duration.ofHours(1));
+        return world.startCalmly(
+                world.peers.subList(0, 1), world.peers.subList(1, 2), new PastFaults(false, true, Map.of()));
     }
 
     private Exploration countAndFillDisk() {

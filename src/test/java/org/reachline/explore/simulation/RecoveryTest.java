@@ -88,7 +88,7 @@ class RecoveryTest {
                 holders.stream().collect(Collectors.toMap(Peer::name, _ -> 1_000 * absentSeconds));
 
         Exploration exploration =
-                world.startCalmly(List.of(world.peers.getLast()), holders, new PastFaults(true, absentMillis));
+                world.startCalmly(List.of(world.peers.getLast()), holders, new PastFaults(true, false, absentMillis));
 
         assertThat(searchesWithin(exploration, Duration.ofSeconds(mostSeconds + 5)))
                 .isTrue();

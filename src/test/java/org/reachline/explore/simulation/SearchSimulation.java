@@ -132,7 +132,9 @@ final class SearchSimulation {
                 .filter(SimulatedSearchNode::answers)
                 .forEach(node -> node.host.interrupt(RUN, attempt));
         return startCalmly(
-                group, peers.stream().filter(peer -> !group.contains(peer)).toList(), new PastFaults(true, Map.of()));
+                group,
+                peers.stream().filter(peer -> !group.contains(peer)).toList(),
+                new PastFaults(true, false, Map.of()));
     }
 
     Exploration startCalmly(List<Peer> group, List<Peer> spares, PastFaults faults) {
@@ -300,7 +302,7 @@ final class SearchSimulation {
                         members,
                         spares,
                         () -> true,
-                        new PastFaults(number > 1, Map.of())),
+                        new PastFaults(number > 1, false, Map.of())),
                 catalog.open(number));
         var _ = current.outcome().whenComplete((outcome, error) -> {
             if (error == null) {

@@ -67,7 +67,7 @@ final class SimulatedCheckpointLog {
 
             @Override
             public CompletableFuture<Void> commit(byte[] entry) {
-                Map<String, List<String>> files = filesOf(entry);
+                Map<String, List<String>> files = CheckpointLog.givesUpEarlier(entry) ? Map.of() : filesOf(entry);
                 return CompletableFuture.runAsync(
                         () -> {
                             checkState(attempt == lastAttempt && !refusing, "fenced");

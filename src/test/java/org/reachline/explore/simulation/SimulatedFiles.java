@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
 import org.reachline.explore.shard.SpillFiles;
@@ -141,6 +142,13 @@ final class SimulatedFiles implements RunFiles {
                 node.disk.delete(prefix + number);
             }
         };
+    }
+
+    @Override
+    public void deleteSpilledBefore(long attempt) {
+        node.disk.names().stream()
+                .filter(name -> CheckpointId.isSpilledBefore(attempt, name))
+                .forEach(node.disk::delete);
     }
 
     /** Some of these arrive very late. */

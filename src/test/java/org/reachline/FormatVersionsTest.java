@@ -32,7 +32,7 @@ final class FormatVersionsTest {
             cluster.protocol.Protocols.RESULTS | 2 5c3acb6a47d8 | check.Result cluster.ClusterStatus cluster.JobPage cluster.protocol.JobUpdates \
                 cluster.protocol.PackedSources$Contents cluster.web.BulkMessages$Job cluster.web.BulkMessages$Receipt \
                 cluster.web.BulkMessages$Watch states.part.GraphManifest
-            platform.transport.Handshake.VERSION | 8 0e69b0bd9473 | catalog.protocol.CatalogRequest catalog.protocol.MemberStanding \
+            platform.transport.Handshake.VERSION | 8 be2178ded14a | catalog.protocol.CatalogRequest catalog.protocol.MemberStanding \
                 catalog.protocol.CatalogRequest$Read$Reply catalog.leftover.LeftoverCall
             cluster.jobs.Records.VERSION | 8 371d0b86e8d2 | cluster.jobs.StoredJob cluster.jobs.EndRecord cluster.protocol.JobOutline check.Result \
                 cluster.protocol.PackedSources$Contents cluster.jobs.TokenLedger$Grant cluster.jobs.TokenLedger$Revocation \

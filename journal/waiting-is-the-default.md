@@ -53,3 +53,18 @@ Entries that were never committed end nothing: an absent leader often has some, 
 The table's `Appointments` say it, as before. `add`, `replace` and `recover` now return and write only the named members, and the retention goes by them.
 A recovery reads the appointments from the best copy, so it needs no change of the list's format, and also works on a backup of 0.7.0. It leaves the stand-ins out, and takes the displaced members that answer.
 If only a stand-in is left, the operator must name it in the command.
+
+## Tried
+
+On real processes, on a machine with two to four processes for each core:
+
+| Run | Outcome |
+|---|---|
+| Power cuts that drop unsynced writes, aimed at `replace`, at stand-ins and at the command itself. A minority then starts late. Three members and five. | 49 cuts and 3,878 jobs: no job denied, no result changed, no token ended or revived. The command refused once, rightly: one of two members was away. |
+| Reboots, pauses, cuts, failing syncs, and wiped, older or damaged disks, two at a time | 53 faults and 1,927 jobs, without a breach or a stall |
+| A catalog that 0.7.0 had grown: upgraded with four kills meanwhile, without its workers, and from a backup | The named members were left, with all jobs |
+| Three members of each of the seven releases, upgraded, and then started without one | The job was there both times |
+
+The command took about 4 s. Neither torture has a damaged or emptied disk together with the command, which is where the tester's three losses lay.
+
+The package did not shrink: parts of 529 lines went, but the command, the reserved serial and the waits for slow disks are new. It had 12,489 lines, 12,381 after the deletion with the command, and has about 12,700 with all mends.

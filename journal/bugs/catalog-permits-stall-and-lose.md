@@ -9,5 +9,5 @@
 - **Cause:** A permit made each write need a copy beyond a majority, and let a founding go on without a member. Growth made workers members unasked.
 - **Fix:** [All three are deleted](../waiting-is-the-default.md). The two cases that demand a start without one member are **withdrawn, not fixed**. `catalog recover --nothing-restored` starts the catalog there, with its tokens.
 - **Test:** `PowerCutTest`, `GrownCatalogTest` for the upgrade, `MemberPlanTest` and `HealingTortureTest`. The tests of permits went with them. The four that marked N1, N2 and N29 now pass in `PowerCutTest`.
-  `HealingTortureTest` has the same faults, less the waits for a permit, and gives the command after the power cuts that have no image.
+  `HealingTortureTest` has the same faults, less the waits for a permit, and gives the command after the power cuts that have no image. Its cut near a replacement now stops a named member, and comes 6 to 7 s later instead of 6.5 to 8.5, since the removal comes first.
 - **Cost:** The promises K1, K4 and K5.

@@ -162,11 +162,17 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         }
     }
 
-    /** Tells whether the leader still needs this member to release one that leaves, or has yet to be elected. It blocks. */
+    /**
+     * Tells whether the leader still needs this member to release one that leaves, or has yet to be elected. A leader that has removed itself runs no
+     * more, and stays in the list until its successor issues the next. It blocks.
+     */
     public boolean isNeededForHandOver() {
-        return runner.replica().isPresent()
+        boolean isListed = seat.roster()
+                .filter(list -> list.group().contains(transport.self()))
+                .isPresent();
+        return (isListed || runner.replica().isPresent())
                 && !new CatalogRequest.IsHandingOver()
-                        .sendToAll(transport, leader().stream().toList(), Census.TIMEOUT)
+                        .sendToAll(transport, leader().map(List::of).orElseGet(this::listedMembers), Census.TIMEOUT)
                         .containsValue(false);
     }
 

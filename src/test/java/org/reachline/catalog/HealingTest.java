@@ -102,6 +102,27 @@ class HealingTest {
     }
 
     @Test
+    void aStandInThatLeadsStaysUntilItsSuccessorHasStoredTheListWithoutIt() throws IOException {
+        try (TestGroup group = withStandInForA()) {
+            for (String leader = group.leader(); !leader.equals("w"); leader = group.leader()) {
+                String former = leader;
+                group.network.isolate(former);
+                awaitTrue(() -> group.leads().keySet().stream().anyMatch(name -> !name.equals(former)));
+                group.network.heal();
+                group.awaitAllCaughtUp();
+            }
+            group.leaving.add("w");
+            awaitTrue(() -> group.run("w").isEmpty());
+
+            awaitTrue(() -> !group.member("w").isNeededForHandOver());
+
+            group.cutPower();
+            group.start(group.names);
+            assertThat(group.get("job")).isEqualTo("acknowledged");
+        }
+    }
+
+    @Test
     void aNamedMemberGetsItsPlaceBackThoughItIsDrained() throws IOException {
         try (TestGroup group = withStandInForA()) {
             group.leaving.add("a");

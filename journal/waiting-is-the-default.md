@@ -67,4 +67,4 @@ On real processes, on a machine with two to four processes for each core:
 
 The command took about 4 s. Neither torture has a damaged or emptied disk together with the command, which is where the tester's three losses lay.
 
-The package did not shrink: parts of 529 lines went, but the command, the reserved serial and the waits for slow disks are new. It had 12,489 lines, 12,381 after the deletion with the command, and has about 12,700 with all mends.
+The package did not shrink. The six classes of the permits went, but the command, the reserved serial and the waits for slow disks are new. It had 12,489 lines, 12,381 after the deletion with the command, and has about 12,700 with all mends.

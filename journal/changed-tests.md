@@ -271,3 +271,11 @@ Side by side under load, its largest model took 71 and 79 processor seconds, aga
 The cause is in the test's set-up. A real node clears its register of birthmarks when it first uses a disk, and the test's members do not. Theirs accepts unmarked copies until they have caught up and marked their own.
 One that was stopped just before that took its newly formed copy for an original, so only a minority seemed wiped. Forcing that register gives the same log lines as the failure, at the same interval.
 The set-up now clears the register, as `cluster form` does. The assertions are unchanged.
+
+## The fixes after 0.7.0
+
+Two models that wrote none of the changes read the changed tests of the catalog, the operator's tools and the page. None was loosened to hide a failure. These are weaker than they could be:
+
+- `GraphAfterTurnTest.aGraphOfForcedZones...` no longer asserts that a later `leads to` explores nothing, which does not hold for any method on that line. So no test loads forced zones of short timers into a search.
+- Three cases of `UnknownPastTest` now recover first, and do not assert the wait before that.
+- The scripts for a new secret, a replaced member and the late worker needed growth, and their ports no longer reach the first trigger. Tests in the project cover those.

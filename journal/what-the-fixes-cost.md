@@ -22,3 +22,16 @@ and `plc_8` 7.0 s (6.6 to 7.9) against 6.6 s (6.3 to 8.0). The ranges overlap, b
 
 On 56f265a, timed in the same way, the local night took 6.9 s (6.3 to 8.2) against 5.9 s (5.9 to 6.6), and on the cluster 12.7 s (12.2 to 13.0) against 10.9 s (10.3 to 10.9).
 So the fixes may cost up to a sixth. Other load on the host fell mostly on the new code's runs, which waited 30 to 78 s for a processor against 2 to 6 s. An untimed model in those runs was too large for the limit on both commits.
+
+## The fixes after 0.7.0
+
+0.7.0 against 92896a96, on 32 idle cores, three runs each in turn, each with an empty store. The night is a generated factory in milliseconds (seed 11) and 60 revisions, with `--verdicts-only`.
+
+| Seconds: median (range) | 0.7.0 | After the fixes |
+|---|---|---|
+| The night | 77.8 (77.5-85.5) | 77.2 (77.1-77.4) |
+| Three revisions with `--against`, on that store | 18.0 (17.0-19.2) | 17.6 (17.3-17.9) |
+| Processor time of both | 1,407 (1,373-1,472) | 1,395 (1,395-1,409) |
+
+The verdicts were the same. The night ends with the 60 s that one faulty revision gets for its other verdicts, so the processor time says more.
+On 59 models with known answers, counted on one thread, none was wrong or slower at 939d9eba, and the mean ratio was 1.0.

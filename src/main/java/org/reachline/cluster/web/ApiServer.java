@@ -5,6 +5,7 @@ import com.google.common.io.Resources;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.Handler;
 import io.javalin.http.HttpStatus;
 import io.javalin.util.JavalinException;
 import java.io.IOException;
@@ -104,10 +105,10 @@ public final class ApiServer implements AutoCloseable {
             new ApiRoutes(credentials).addTo(config.routes);
             new GraphRoutes(graphs, new CredentialFilter(credentials)).addTo(config.routes);
             addPage(config.routes);
-            config.routes.get(
-                    Gate.READY,
-                    context -> context.status(
-                            ready.getAsBoolean() ? HttpStatus.NO_CONTENT : HttpStatus.SERVICE_UNAVAILABLE));
+            Handler probe = context ->
+                    context.status(ready.getAsBoolean() ? HttpStatus.NO_CONTENT : HttpStatus.SERVICE_UNAVAILABLE);
+            config.routes.get(Gate.READY, probe);
+            config.routes.head(Gate.READY, probe);
         });
         try {
             server.start();

@@ -109,6 +109,7 @@ class ApiServerTest {
     @Test
     void aProbeNeedsNoSecretAndLearnsOnlyWhetherTheMemberIsReady() throws Exception {
         assertThat(send(request("/ready")).statusCode()).isEqualTo(503);
+        assertThat(send(request("/ready").HEAD()).statusCode()).isEqualTo(503);
 
         server.readyWhile(() -> true);
 

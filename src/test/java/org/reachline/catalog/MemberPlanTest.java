@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.protocol.Appointments;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** Each node is a letter, and a capital one runs on the machine of the small one. The first member leads. */
 class MemberPlanTest {
@@ -54,6 +55,23 @@ class MemberPlanTest {
                 peers(workers));
 
         assertThat(plan.next(_ -> true).map(Peer::name).orElse("")).as(claim).isEqualTo(next);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a write would then have two copies, where five members promise three",
+            failsWith = "the member to remove")
+    void theLastStandInOfFiveIsReleasedWhenItStops() {
+        MemberPlan plan = new MemberPlan(
+                new Group(peers("abcw")),
+                new Appointments("", names("w"), peers("de"), null),
+                "a",
+                Set.of(),
+                Set.of(),
+                names("w"),
+                List.of());
+
+        assertThat(plan.next(_ -> true)).as("the member to remove").isPresent();
     }
 
     @Test

@@ -24,6 +24,7 @@ import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** All machines restart, and a minority of the members stays away. The keys {@code link/} are never merged. */
 class PowerCutTest {
@@ -168,14 +169,37 @@ class PowerCutTest {
             group.put("job", "acknowledged");
             group.cutPower();
             CopyFiles.damage(group, "b", "acknowledged");
-            for (Path file : group.files("b")) {
-                if (file.getFileName().toString().startsWith("acknowledged-")) {
-                    Files.delete(file);
-                }
-            }
+            loseMark(group, "b");
             group.start(List.of("a", "b"));
 
             assertThatThrownBy(group.admin()::restart).hasMessageContaining("only [a]");
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a log that has lost its end looks like one that the write never reached",
+            failsWith = "the last write")
+    void aLogWhoseEndIsCutOffWithoutATraceDoesNotCount() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "written");
+            group.awaitAllCaughtUp();
+            group.stop("a");
+            group.put("later", "stored");
+            Path log = CopyFiles.holding(group, "b", "stored");
+            byte[] before = Files.readAllBytes(log);
+            group.put("job", "acknowledged");
+            group.cutPower();
+            Files.write(log, before);
+            loseMark(group, "b");
+            group.start(List.of("a", "b"));
+            try {
+                group.admin().restart();
+            } catch (IOException refusal) {
+                group.start("c");
+            }
+
+            assertThat(group.get("job")).as("the last write").isEqualTo("acknowledged");
         }
     }
 
@@ -334,6 +358,15 @@ class PowerCutTest {
             assertThat(group.admin().restart()).isEmpty();
 
             assertThat(group.awaitRun(group.leader()).group()).isEqualTo(before);
+        }
+    }
+
+    /** The mark of committed writes is not synced, so a power cut may take it back. */
+    private static void loseMark(TestGroup group, String member) throws IOException {
+        for (Path file : group.files(member)) {
+            if (file.getFileName().toString().startsWith("acknowledged-")) {
+                Files.delete(file);
+            }
         }
     }
 

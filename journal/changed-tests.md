@@ -279,3 +279,5 @@ Two models that wrote none of the changes read the changed tests of the catalog,
 - `GraphAfterTurnTest.aGraphOfForcedZones...` no longer asserts that a later `leads to` explores nothing, which does not hold for any method on that line. So no test loads forced zones of short timers into a search.
 - Three cases of `UnknownPastTest` now recover first, and do not assert the wait before that.
 - The scripts for a new secret, a replaced member and the late worker needed growth, and their ports no longer reach the first trigger. Tests in the project cover those.
+
+`LauncherTest.aBackupOfOneMemberRestoresTheWholeCluster` expects exit code 3 and the new message for the job that the restore has lost, in place of 2. The fix changed that on purpose.

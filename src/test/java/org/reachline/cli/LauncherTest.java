@@ -380,7 +380,7 @@ class LauncherTest {
                     .expect(0);
             reachline(up).expect(0);
             assertThat(launch(client, "result", "--json", job).expect(1).out()).isEqualTo(result);
-            launch(client, "result", lost).expect(2);
+            assertThat(launch(client, "result", lost).expect(3).err()).contains("no such job", "has gone back");
             launch(client, "check", pusher).expect(1);
         } finally {
             reachline("cluster", "down", "--data", "restored").expect(0);

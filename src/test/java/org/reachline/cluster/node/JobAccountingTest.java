@@ -12,6 +12,7 @@ import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.leader.ClientRequestHandler;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.KnownIssue;
 
 /** What the list of jobs says of their cost and their waits, in a simulated cluster. */
@@ -132,6 +133,29 @@ class JobAccountingTest {
             assertThat(job.cost().restarts()).isGreaterThanOrEqualTo(earlier.restarts());
             assertThat(job.cost().waitingMillis()).isGreaterThan(earlier.waitingMillis() - 30_000);
         });
+    }
+
+    @Test
+    @KnownIssue(because = "no later leader hears of that attempt", failsWith = "restarts under the next leader")
+    void anAttemptThatIsLostWithTheLeaderIsCounted() {
+        List<SimulatedClient> clients = IntStream.range(0, 12)
+                .mapToObj(id -> submit(SimulatedTask.composition(id, 900)))
+                .toList();
+        cluster.time.pass(30_000);
+        Peer leader = cluster.catalog.leader();
+        List<String> struck = cluster.attempts.stream()
+                .filter(attempt -> attempt.spec.members().getFirst().peer().equals(leader))
+                .map(attempt -> clients.get(attempt.task.id()).job.id())
+                .toList();
+        assertThat(struck).isNotEmpty();
+
+        cluster.node(leader).kill();
+        cluster.time.pass(30_000);
+
+        assertThat(jobs())
+                .filteredOn(job -> struck.contains(job.job()))
+                .as("restarts under the next leader")
+                .allMatch(job -> job.cost().restarts() > 0);
     }
 
     @Test

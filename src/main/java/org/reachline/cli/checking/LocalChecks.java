@@ -19,6 +19,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.Undecided;
 import org.reachline.check.comparison.RevisionComparer;
+import org.reachline.check.job.ModelWeight;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.local.LocalChecker;
@@ -34,12 +35,6 @@ import org.reachline.platform.memory.JobBudget;
 
 /** Checks on this machine. The old model, if any, is checked once for all. A model that meets a full heap beside others is tried again alone. */
 final class LocalChecks implements Checks {
-    /** For a place, a transition, an instance, an invariant or a property, in all the copies that a check makes. */
-    private static final long BYTES_PER_NAME = 1_000;
-
-    /** For all that the reader counts, such as an arc, a signal or a term. */
-    private static final long BYTES_PER_ELEMENT = 150;
-
     private final LocalChecker checker;
     private final CheckOptions options;
     private final @Nullable Sources old;
@@ -82,7 +77,7 @@ final class LocalChecks implements Checks {
         private void attempt(OpenModels.Seat seat, Duration spent) {
             Supplier<ParsedModel> model = () -> {
                 ageAtReading = age.elapsed();
-                ParsedModel parsed = read(sources.get(), seat);
+                ParsedModel parsed = ModelWeight.read(sources.get(), seat::weigh);
                 lastRead = new WeakReference<>(parsed);
                 return parsed;
             };
@@ -165,19 +160,6 @@ final class LocalChecks implements Checks {
                                 Stream.ofNullable(result.against())
                                         .flatMap(against -> against.whyUnfinished().stream()))
                         .anyMatch(Failures::isFullHeap);
-    }
-
-    private static ParsedModel read(Sources sources, OpenModels.Seat seat) {
-        ParsedModel parsed = ModelReader.parse(sources);
-        long names = parsed.properties().size()
-                + parsed.model().configurations().stream()
-                        .mapToLong(one -> (long) one.places().size()
-                                + one.transitions().size()
-                                + one.instances().size()
-                                + one.invariants().size())
-                        .sum();
-        seat.weigh(sources.storedBytes() + names * BYTES_PER_NAME + JobBudget.spentSoFar() * BYTES_PER_ELEMENT);
-        return parsed;
     }
 
     private CompletableFuture<Result> compare(Result own, Result earlier, Sources sources) {

@@ -38,6 +38,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     private final SpeedMeter speed;
 
     private final JobThreads jobThreads;
+    private final LargeModels largeModels = new LargeModels(Runtime.getRuntime().maxMemory());
 
     private volatile List<Peer> storeNodes = List.of();
 
@@ -85,12 +86,13 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public Driver drive(JobSpec spec, Duration age, Duration spent, TaskRequests requests) {
+        LargeModels.Seat seat = largeModels.seatFor(spec.owner());
         JobThreads.OfJob threads = spec.sources().areSmall()
-                ? jobThreads.forShortText(() -> readBoth(spec.unpack().sources()), age)
-                : jobThreads.forJob(false, age);
+                ? jobThreads.forShortText(() -> readBoth(spec.unpack().sources()), seat, age)
+                : jobThreads.forLargeModel(seat, age);
         ClusterRunner runner = new ClusterRunner(
                 spec.id(), requests, planner, threads.lookups(), new GraphRetries(store::isDisturbed));
-        return new ClusterJob(spec, spent, runner, threads.steps(), jobThreads::forOverdueJob).start(age);
+        return new ClusterJob(spec, spent, runner, seat, threads.steps(), jobThreads::forOverdueJob).start(age);
     }
 
     private static void readBoth(Sources revision) {

@@ -16,11 +16,11 @@ import org.reachline.check.Status;
 import org.reachline.check.VerdictLog;
 import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.check.job.LocalJob;
+import org.reachline.check.job.ModelWeight;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.cluster.worker.UncomparedException;
-import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
@@ -37,6 +37,7 @@ final class ClusterJob {
     private final JobSpec spec;
     private final Duration spent;
     private final ClusterRunner runner;
+    private final LargeModels.Seat seat;
     private final OverdueSteps steps;
     private final Supplier<Sources> sources;
     private final CompletableFuture<Void> cancelled = new CompletableFuture<>();
@@ -50,11 +51,13 @@ final class ClusterJob {
             JobSpec spec,
             Duration spent,
             ClusterRunner runner,
+            LargeModels.Seat seat,
             Function<Consumer<Throwable>, Executor> threads,
             Function<Consumer<Throwable>, Executor> whenOverdue) {
         this.spec = spec;
         this.spent = spent;
         this.runner = runner;
+        this.seat = seat;
         steps = new OverdueSteps(
                 runner.metering(threads.apply(ending::completeExceptionally)),
                 runner.metering(whenOverdue.apply(ending::completeExceptionally)));
@@ -72,7 +75,10 @@ final class ClusterJob {
                 .thenApply(runner::endingOf)
                 .thenApply(ending::complete)
                 .exceptionally(ending::completeExceptionally);
-        var _ = ending.whenComplete((_, _) -> cancelled.complete(null));
+        var _ = ending.whenComplete((_, _) -> {
+            cancelled.complete(null);
+            seat.leave();
+        });
         if (spec.options().timeLimitMillis() > 0) {
             hurryAfter(spec.options().timeLimitMillis() - spent.toMillis());
             // If the sources cannot be read, the model's own check says so.
@@ -128,9 +134,9 @@ final class ClusterJob {
         return check(model, Duration.ZERO, Duration.ZERO, options, VerdictLog.NONE);
     }
 
-    private static ParsedModel read(Sources model) {
+    private ParsedModel read(Sources model) {
         return HeapNeed.requireRoom(
-                ModelReader.parse(model), Runtime.getRuntime().maxMemory());
+                ModelWeight.read(model, seat::weigh), Runtime.getRuntime().maxMemory());
     }
 
     /** Completes on the job's executor, unless that was too busy to begin it. A lack of heap or threads fails the future, since another node may have room. */

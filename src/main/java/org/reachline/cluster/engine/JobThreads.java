@@ -91,25 +91,26 @@ final class JobThreads {
         forFreshJobs = new Pools(1);
     }
 
-    OfJob forJob(boolean smallModel, Duration age) {
-        if (smallModel) {
-            return new OfJob(forSmallModels.drivers::forNextJob, forSmallModels.lookups);
-        }
+    OfJob forSmallModel() {
+        return new OfJob(forSmallModels.drivers::forNextJob, forSmallModels.lookups);
+    }
+
+    OfJob forLargeModel(LargeModels.Seat seat, Duration age) {
         Freshness fresh = new Freshness(age, clock);
         return new OfJob(
-                onStuck -> onEither(
-                        forLargeModels.drivers.forNextJob(onStuck), forFreshJobs.drivers.forUrgentJob(onStuck), fresh),
+                onStuck -> seat.guard(onEither(
+                        forLargeModels.drivers.forNextJob(onStuck), forFreshJobs.drivers.forUrgentJob(onStuck), fresh)),
                 onEither(forLargeModels.lookups, forFreshJobs.lookups, fresh));
     }
 
     /** Loops and modes can make a large model of a short text. So that is first read on trial, which ends as soon as it is too large. */
-    OfJob forShortText(Runnable reading, Duration age) {
+    OfJob forShortText(Runnable reading, LargeModels.Seat seat, Duration age) {
         CompletableFuture<Boolean> isSmall = CompletableFuture.runAsync(
                         () -> Interruption.run(() -> JobBudget.spentSoFar() > MOST_ELEMENTS_OF_SMALL_MODEL, reading),
                         forSmallModels.drivers.forNextJob(_ -> {}))
                 .handle((_, failure) -> failure == null || failure.getCause() instanceof ModelException);
-        OfJob small = forJob(true, age);
-        OfJob large = forJob(false, age);
+        OfJob small = forSmallModel();
+        OfJob large = forLargeModel(seat, age);
         return new OfJob(
                 onStuck -> onOneOf(small.steps.apply(onStuck), large.steps.apply(onStuck), isSmall),
                 onOneOf(small.lookups, large.lookups, isSmall));

@@ -44,6 +44,7 @@ class ClusterJobTest {
     private final Stopwatch leaderless = Stopwatch.createUnstarted();
     private Runnable onAsking = () -> {};
     private Function<Consumer<Throwable>, Executor> steps = threads::forNextJob;
+    private LargeModels models = new LargeModels(1 << 30);
     private Planner planner;
 
     @BeforeEach
@@ -121,6 +122,34 @@ class ClusterJobTest {
         assertThat(Failures.describe(driver.ending().exceptionNow())).endsWith("out of memory: " + lack);
     }
 
+    @Test
+    void aModelIsWeighedAndTheNextIsReadOnlyOnceItsJobHasEnded() {
+        models = new LargeModels(100);
+        CompletableFuture<Void> askedOnce = new CompletableFuture<>();
+        onAsking = () -> askedOnce.complete(null);
+        Engine.Driver first = drive(ring(1), Duration.ZERO);
+        assertThat(askedOnce).succeedsWithin(Duration.ofMinutes(1));
+
+        CompletableFuture<Void> next = new CompletableFuture<>();
+        models.seatFor("ann").guard(Runnable::run).execute(() -> next.complete(null));
+        assertThat(next).isNotDone();
+
+        first.cancel().run();
+        assertThat(next).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void aJobThatWaitsForRoomCanBeCancelledAndEndsWhenItIsOverdue() {
+        models = new LargeModels(0);
+        Engine.Driver cancelled = drive(ring(1), Duration.ZERO);
+        Engine.Driver overdue = drive(ring(2), Duration.ofMillis(HOUR_MILLIS));
+
+        cancelled.cancel().run();
+
+        assertThat(cancelled.ending()).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(overdue.ending()).succeedsWithin(Duration.ofMinutes(1));
+    }
+
     private static Sources ring(int tokens) {
         return Models.sources(
                 "module M { place a = %d  transition t : a[1, 1] -> a }  configuration C { instance m : M }"
@@ -132,7 +161,10 @@ class ClusterJobTest {
                 new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, HOUR_MILLIS, false);
         JobSpec spec = JobSpec.of(new Submission("key", "ann", "model", sources, limited));
         ClusterRunner runner = new ClusterRunner(spec.id(), new Unanswered(), planner, Runnable::run);
-        return new ClusterJob(spec, spent, runner, steps, threads::forNextJob).start(Duration.ZERO);
+        LargeModels.Seat seat = models.seatFor(spec.owner());
+        return new ClusterJob(
+                        spec, spent, runner, seat, onStuck -> seat.guard(steps.apply(onStuck)), threads::forNextJob)
+                .start(Duration.ZERO);
     }
 
     private final class Unanswered implements Engine.TaskRequests {

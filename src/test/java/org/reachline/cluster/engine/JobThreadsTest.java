@@ -25,6 +25,7 @@ class JobThreadsTest {
             return nanos.get();
         }
     });
+    private final LargeModels.Seat seat = new LargeModels(1 << 30).seatFor("ada");
     private final List<String> order = new CopyOnWriteArrayList<>();
 
     @AfterEach
@@ -62,7 +63,7 @@ class JobThreadsTest {
     void aJobThatWasOnItsNodeThroughAnElectionStillPassesABacklog() {
         CompletableFuture<Void> backlog = occupy(OLD);
         var _ = step(OLD, () -> order.add("old"));
-        Executor steps = threads.forJob(false, Duration.ZERO).steps().apply(_ -> {});
+        Executor steps = threads.forLargeModel(seat, Duration.ZERO).steps().apply(_ -> {});
         try {
             CompletableFuture.runAsync(() -> {}, steps).join();
             // The one free thread takes this only once that step is over.
@@ -111,7 +112,7 @@ class JobThreadsTest {
     private CompletableFuture<Void> stepOf(String model, Runnable action) {
         return CompletableFuture.runAsync(
                 action,
-                threads.forShortText(() -> Models.parse(model), Duration.ZERO)
+                threads.forShortText(() -> Models.parse(model), seat, Duration.ZERO)
                         .steps()
                         .apply(_ -> {}));
     }
@@ -130,6 +131,6 @@ class JobThreadsTest {
 
     private CompletableFuture<Void> step(Duration age, Runnable action) {
         return CompletableFuture.runAsync(
-                action, threads.forJob(false, age).steps().apply(_ -> {}));
+                action, threads.forLargeModel(seat, age).steps().apply(_ -> {}));
     }
 }

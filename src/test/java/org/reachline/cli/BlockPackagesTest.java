@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.testing.KnownIssue;
 
 /** A name means the type or the constant that it means in 4diac, and never a namesake. */
 class BlockPackagesTest {
@@ -162,6 +163,19 @@ class BlockPackagesTest {
         assertThat(commands.check(2, top)).contains("has another value");
         assertThat(commands.check(2, reader("TWICE", "hoist", "forgotten::Limits::TWICE")))
                 .contains("TWICE is not declared");
+    }
+
+    @Test
+    @KnownIssue(
+            because = "only an import that names the constant keeps its older name from being tried",
+            failsWith = "the exit code without the imported group")
+    void aForgottenGroupThatIsImportedWholeIsNotReplacedByANamesake() throws IOException {
+        limits(project.resolve("hoist"), "hoist", 1);
+        Path top = reader("TWICE", "hoist", "press::Limits::*");
+
+        assertThat(commands.run("query", top, "Top.N == 2").exitCode())
+                .as("the exit code without the imported group")
+                .isEqualTo(2);
     }
 
     private Path reader(String constant, String own, String... imports) throws IOException {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.testing.KnownIssue;
 
 /** A pin of a type such as ANY has the type that it has in FORTE. */
 class GenericPinsTest {
@@ -95,6 +96,60 @@ class GenericPinsTest {
                 top, Files.readString(top).replace("</FB>", "<Attribute Name='DataType' Value='" + type + "'/></FB>"));
 
         assertThat(commands.holds("AX " + result, top)).isTrue();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "the SINT of an empty input spreads to a value from outside that has no type yet",
+            failsWith = "the sum of two values from outside")
+    void anEmptyInputDoesNotMakeAValueFromOutsideASint() throws IOException {
+        Path top = new BlockXml("Top")
+                .in("INIT IN")
+                .vars("Input", "IN ANY_NUM")
+                .block("sum", "ADD_3")
+                .wire("Event", "INIT sum.REQ")
+                .wire("Data", "IN sum.IN1", "IN sum.IN2")
+                .write(folder, "fbt");
+
+        assertThat(commands.holds("EF Top.sum.OUT == -56", top, "--range", "IN=100..101"))
+                .as("the sum of two values from outside wraps around")
+                .isFalse();
+    }
+
+    @Test
+    @KnownIssue(
+            because =
+                    "a received value takes the type of its destination's neighbour, though FORTE receives only a SINT there",
+            failsWith = "the exit code for a received INT")
+    void aValueThatIsReceivedForAnyPinsAloneIsASint() throws IOException {
+        Path top = new BlockXml("Top")
+                .in("INIT")
+                .block("level", "SUBSCRIBE_1", "QI=TRUE")
+                .block("high", "F_GT", "IN2=INT#150")
+                .wire("Event", "INIT level.INIT", "level.IND high.REQ")
+                .wire("Data", "level.RD_1 high.IN1")
+                .write(folder, "fbt");
+
+        assertThat(commands.run("query", top, "Top.high.OUT", "--range", "level.RD_1=200..201")
+                        .exitCode())
+                .as("the exit code for a received INT")
+                .isEqualTo(2);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a choice between two types is refused even where both compare alike",
+            failsWith = "whose result is now SINT and now INT")
+    void aSelectionWithAnEmptyInputMayBeComparedWithAnInt() throws IOException {
+        Path top = new BlockXml("Top")
+                .in("INIT")
+                .block("choice", "F_SEL", "G=TRUE", "IN1=INT#7")
+                .block("high", "F_GT", "IN2=INT#5")
+                .wire("Event", "INIT choice.REQ", "choice.CNF high.REQ")
+                .wire("Data", "choice.OUT high.IN1")
+                .write(folder, "fbt");
+
+        assertThat(commands.holds("AX Top.high.OUT", top)).isTrue();
     }
 
     private static BlockXml function(String name, String result, String... inputs) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.testing.KnownIssue;
 
 /** Each of two models that are compared is read with its own types. The revision's type counts too far. */
 final class ComparedLibrariesTest {
@@ -118,6 +119,25 @@ final class ComparedLibrariesTest {
                                 "--against=" + writeModel("old/plc"),
                                 "--library=" + folder.resolve("good/types"),
                                 "--library=" + folder.resolve("new/types")))
+                .contains("NEW: Line.fits", "nothing new");
+    }
+
+    @Test
+    @KnownIssue(
+            because = "only the first revision is hidden from the old model",
+            failsWith = "cannot read the type Tally: it may be")
+    void theOldModelSearchesNoRevisionInItsFolder() throws IOException {
+        writeType("work/types", 3);
+        writeType("work/good/types", 3);
+        writeType("work/bad/types", 6);
+
+        assertThat(new BlockCommands(folder)
+                        .check(
+                                1,
+                                writeModel("work/good"),
+                                writeModel("work/bad"),
+                                "--new-only",
+                                "--against=" + writeModel("work")))
                 .contains("NEW: Line.fits", "nothing new");
     }
 

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.language.Sources;
+import org.reachline.testing.KnownIssue;
 
 /** A range stays with its variable, wherever the controller stands. */
 final class ControllerRangesTest extends WithGate {
@@ -54,6 +55,19 @@ final class ControllerRangesTest extends WithGate {
     void aRangeMayFollowItsRenamedVariable() {
         assertThat(weakened(files(MODEL.replace("A=", "C="), BLOCK.replaceAll("\\bA\\b", "C"))))
                 .isEmpty();
+    }
+
+    @Test
+    @KnownIssue(because = "renamed variables are paired by their order", failsWith = "the range that has moved")
+    void aRangeMayNotMoveBetweenVariablesThatAreRenamedAndReordered() {
+        String swapped = BLOCK.replace("A := (A", "Y := (Y")
+                .replace("B := (B", "X := (X")
+                .replace("\"A\"", "\"X\"")
+                .replace("\"B\"", "\"Y\"");
+
+        assertThat(weakened(files(MODEL.replace("A=", "X="), swapped)))
+                .as("the range that has moved")
+                .isNotEmpty();
     }
 
     private List<String> weakened(Sources revised, String... accepted) {

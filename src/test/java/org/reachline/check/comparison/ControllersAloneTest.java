@@ -123,6 +123,34 @@ final class ControllersAloneTest extends WithGate {
         assertThatCode(() -> ModelReader.parse(revision.withAgainst(old))).doesNotThrowAnyException();
     }
 
+    @Test
+    @KnownIssue(
+            because = "the moves of an ECC are told apart by the controller's events and timers, and not by its own",
+            failsWith = "is met only by reactions to further events")
+    void aDelayMayComeBeforeABlock() {
+        String direct = """
+                <FBType Name="Room"><InterfaceList><EventInputs><Event Name="GO"/></EventInputs></InterfaceList>
+                <FBNetwork><FB Name="toggle" Type="Toggle"/>
+                  <EventConnections><Connection Source="GO" Destination="toggle.GO"/></EventConnections>
+                </FBNetwork></FBType>
+                """;
+        String delayed = direct.replace("<EventConnections><Connection Source=\"GO\"", """
+                <FB Name="wait" Type="E_DELAY"><Parameter Name="DT" Value="T#2ms"/></FB>
+                <EventConnections><Connection Source="GO" Destination="wait.START"/><Connection Source="wait.EO"
+                """);
+
+        assertThat(weakened(room(direct), room(delayed))).isEmpty();
+    }
+
+    private static Sources room(String text) {
+        String toggle = LOGIC.formatted("", "", "").replace("Logic", "Toggle").replace("n=\"DONE", "n=\"GO");
+        return new Sources(
+                "Room.fbt",
+                Map.of(
+                        "Room.fbt", text.getBytes(StandardCharsets.UTF_8),
+                        "Toggle.fbt", toggle.getBytes(StandardCharsets.UTF_8)));
+    }
+
     private List<String> weakened(Sources old, Sources revised) {
         return gate.compare(old, revised, gate::check).against().weakened();
     }

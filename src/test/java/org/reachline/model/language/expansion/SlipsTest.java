@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.text.IdleLine;
+import org.reachline.testing.KnownIssue;
 
 /** Text that would be written out to less than its author meant is refused, or gets the warning {@code no_effect}. */
 final class SlipsTest {
@@ -47,6 +48,16 @@ final class SlipsTest {
             """)
     void aPartOfAFormulaThatAnEmptyLoopTakesWithItIsNamed(String members, String dropped) {
         assertThat(idle(line(members))).isEqualTo(dropped == null ? List.of() : List.of(dropped));
+    }
+
+    @Test
+    @KnownIssue(
+            because = "the variable of the second loop is taken for one of the first",
+            failsWith = "the dropped second loop")
+    void aSecondLoopThatAnEmptyOneTakesWithItIsNamed() {
+        assertThat(idle(line("invariant i : all k in 4..N : c[k].idle and all j in 1..N : c[j].idle")))
+                .as("the dropped second loop")
+                .hasSize(1);
     }
 
     @ParameterizedTest

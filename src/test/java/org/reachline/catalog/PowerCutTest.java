@@ -221,6 +221,46 @@ class PowerCutTest {
     }
 
     @Test
+    @KnownIssue(
+            because = "a start with all members takes a seed for the member's own disk",
+            failsWith = "the last write")
+    void aSeedOnAnEmptiedDiskDoesNotHideTheLossOfASecondOne() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "written");
+            group.awaitAllCaughtUp();
+            Roster list = await(() -> group.standing("b")).roster();
+            group.stop("a");
+            group.put("link/0", "acknowledged");
+            group.cutPower();
+            group.wipe("b");
+            CatalogFolder seeded = new CatalogFolder(group.folder("b"));
+            seeded.marks().add(seeded.create(CopyLabel.ofRun(new GroupId(9, 9), list), Seed::writeEmpty));
+            group.wipe("c");
+
+            assertAllMembersWaitOrHave(group, "link/0");
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a start with all members takes a damaged last write for a torn one",
+            failsWith = "the last write")
+    void damageToTheOnlyCopyOfTheLastWriteStallsAStartWithAllMembers() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "written");
+            group.awaitAllCaughtUp();
+            group.stop("a");
+            group.put("job", "acknowledged");
+            group.cutPower();
+            CopyFiles.damage(group, "b", "acknowledged");
+            loseMark(group, "b");
+            group.wipe("c");
+
+            assertAllMembersWaitOrHave(group, "job");
+        }
+    }
+
+    @Test
     void aCopyFromBeforeARestoreDoesNotContradictTheOperator() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("early", "acknowledged");
@@ -358,6 +398,15 @@ class PowerCutTest {
             assertThat(group.admin().restart()).isEmpty();
 
             assertThat(group.awaitRun(group.leader()).group()).isEqualTo(before);
+        }
+    }
+
+    private static void assertAllMembersWaitOrHave(TestGroup group, String key) throws IOException {
+        group.start(group.names);
+        CatalogAdmin admin = group.admin();
+        awaitTrue(() -> !group.leads().isEmpty() || admin.awaitsRecovery());
+        if (!admin.awaitsRecovery()) {
+            assertThat(group.get(key)).as("the last write").isEqualTo("acknowledged");
         }
     }
 

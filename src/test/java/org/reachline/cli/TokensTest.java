@@ -177,7 +177,13 @@ class TokensTest {
         stop();
         ClusterFile old = ClusterFile.read(connection);
         CommandRun.launch(folder, "cp", "-a", data.resolve("catalog"), "backup").expect(0);
-        ClusterFile.create(old.catalog()).write(connection);
+        new ClusterFile(
+                        old.version(),
+                        old.catalog(),
+                        ClusterFile.create(old.catalog()).credentials(),
+                        old.catalogId(),
+                        old.clusterId())
+                .write(connection);
         CommandRun.clusterUp(folder, 1, port).expect(0);
         assertThat(listJobs(old)).isEqualTo(401);
         stop();

@@ -16,28 +16,36 @@ public record LooseTail(String quantifier, String joiner, String text, Location 
     static Optional<LooseTail> of(SourceToken word, List<SourceToken> text) {
         String joiner = word.is("all") ? "and" : "or";
         Set<String> variables = new HashSet<>();
-        int last = -1;
+        // The first joiner after the last word that reads a variable which is bound before it.
+        int start = -1;
+        boolean inHead = true;
         int depth = 0;
-        for (int index = 1; index < text.size(); index++) {
+        for (int index = 0; index < text.size(); index++) {
             SourceToken token = text.get(index);
+            boolean binds = index + 1 < text.size()
+                    && token.kind() == SourceToken.Kind.NAME
+                    && text.get(index + 1).is("in");
             if (token.is("(") || token.is("[")) {
                 depth++;
             } else if (token.is(")") || token.is("]")) {
                 depth--;
-            } else if (depth == 0 && token.is("in")) {
-                variables.add(text.get(index - 1).text());
-            } else if (depth == 0 && token.is(joiner)) {
-                last = index;
+            } else if (binds && start >= 0) {
+                variables.remove(token.text());
+            } else if (binds) {
+                variables.add(token.text());
+            } else if (variables.stream().anyMatch(token::is)) {
+                start = -1;
+            } else if (depth == 0 && token.is(":")) {
+                inHead = false;
+            } else if (depth == 0 && !inHead && start < 0 && token.is(joiner)) {
+                start = index;
             }
         }
-        List<SourceToken> tail = text.subList(last + 1, text.size());
-        if (last < 0 || tail.stream().anyMatch(token -> variables.stream().anyMatch(token::is))) {
+        if (start < 0) {
             return Optional.empty();
         }
-        return Optional.of(new LooseTail(
-                word.text(),
-                joiner,
-                tail.stream().map(SourceToken::text).collect(Collectors.joining(" ")),
-                text.get(last).location()));
+        String tail = text.stream().skip(start + 1L).map(SourceToken::text).collect(Collectors.joining(" "));
+        return Optional.of(
+                new LooseTail(word.text(), joiner, tail, text.get(start).location()));
     }
 }

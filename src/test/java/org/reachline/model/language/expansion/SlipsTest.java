@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.text.IdleLine;
-import org.reachline.testing.KnownIssue;
 
 /** Text that would be written out to less than its author meant is refused, or gets the warning {@code no_effect}. */
 final class SlipsTest {
@@ -39,6 +38,11 @@ final class SlipsTest {
             invariant i : all k in 4..N : c[k].idle and c[1].idle                    | and c [ 1 ] . idle
             invariant i : all k in 4..N : all j in 1..N : c[k].idle and c[2].idle    | and c [ 2 ] . idle
             property p : AG any k in 1..N where k > 3 : c[k].idle or c[1].idle       | or c [ 1 ] . idle
+            invariant i : all k in 4..N : c[k].idle and all j in 1..N : c[j].idle    | and all j in 1 .. N : c [ j ] . idle
+            invariant i : all k in 4..N : c[k].idle and all k in 1..N : c[k].idle    | and all k in 1 .. N : c [ k ] . idle
+            invariant i : all k in 4..N : c[k].idle implies c[1].idle                |
+            property p : AG all k in 4..N : c[k].idle and not in L                   | and not in L
+            invariant i : all k in 4..N : c[k].idle and all j in 1..N : c[k].idle    |
             invariant i : (all k in 4..N : c[k].idle) and c[1].idle                  |
             invariant i : all k in 4..N : (c[k].idle and c[1].idle)                  |
             invariant i : all k in 4..N : c[1].idle and c[k].idle                    |
@@ -48,16 +52,6 @@ final class SlipsTest {
             """)
     void aPartOfAFormulaThatAnEmptyLoopTakesWithItIsNamed(String members, String dropped) {
         assertThat(idle(line(members))).isEqualTo(dropped == null ? List.of() : List.of(dropped));
-    }
-
-    @Test
-    @KnownIssue(
-            because = "the variable of the second loop is taken for one of the first",
-            failsWith = "the dropped second loop")
-    void aSecondLoopThatAnEmptyOneTakesWithItIsNamed() {
-        assertThat(idle(line("invariant i : all k in 4..N : c[k].idle and all j in 1..N : c[j].idle")))
-                .as("the dropped second loop")
-                .hasSize(1);
     }
 
     @ParameterizedTest

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.testing.KnownIssue;
 
 /** A name means the type or the constant that it means in 4diac, and never a namesake. */
 class BlockPackagesTest {
@@ -166,9 +165,6 @@ class BlockPackagesTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "only an import that names the constant keeps its older name from being tried",
-            failsWith = "the exit code without the imported group")
     void aForgottenGroupThatIsImportedWholeIsNotReplacedByANamesake() throws IOException {
         limits(project.resolve("hoist"), "hoist", 1);
         Path top = reader("TWICE", "hoist", "press::Limits::*");

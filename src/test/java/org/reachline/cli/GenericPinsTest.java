@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.testing.KnownIssue;
 
 /** A pin of a type such as ANY has the type that it has in FORTE. */
 class GenericPinsTest {
@@ -99,9 +98,6 @@ class GenericPinsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "the SINT of an empty input spreads to a value from outside that has no type yet",
-            failsWith = "the sum of two values from outside")
     void anEmptyInputDoesNotMakeAValueFromOutsideASint() throws IOException {
         Path top = new BlockXml("Top")
                 .in("INIT IN")
@@ -114,13 +110,11 @@ class GenericPinsTest {
         assertThat(commands.holds("EF Top.sum.OUT == -56", top, "--range", "IN=100..101"))
                 .as("the sum of two values from outside wraps around")
                 .isFalse();
+        assertThat(commands.holds("EF Top.sum.OUT == 200", top, "--range", "IN=100..101"))
+                .isTrue();
     }
 
     @Test
-    @KnownIssue(
-            because =
-                    "a received value takes the type of its destination's neighbour, though FORTE receives only a SINT there",
-            failsWith = "the exit code for a received INT")
     void aValueThatIsReceivedForAnyPinsAloneIsASint() throws IOException {
         Path top = new BlockXml("Top")
                 .in("INIT")
@@ -137,10 +131,13 @@ class GenericPinsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a choice between two types is refused even where both compare alike",
-            failsWith = "whose result is now SINT and now INT")
     void aSelectionWithAnEmptyInputMayBeComparedWithAnInt() throws IOException {
+        new BlockXml("F_GT")
+                .in("REQ IN1 IN2")
+                .out("CNF OUT")
+                .vars("Input", "IN1 ANY_ELEMENTARY", "IN2 ANY_ELEMENTARY")
+                .vars("Output", "OUT BOOL")
+                .write(folder, "fbt");
         Path top = new BlockXml("Top")
                 .in("INIT")
                 .block("choice", "F_SEL", "G=TRUE", "IN1=INT#7")

@@ -68,6 +68,14 @@ public record NameScope(String own, List<String> imports) {
                 .toList();
     }
 
+    /** Returns the packages and groups that are imported whole, but for those of the standard library. */
+    public List<String> importedWhole() {
+        return imports.stream()
+                .filter(line -> line.endsWith("::*") && !isInStandardPackage(line))
+                .map(line -> line.substring(0, line.length() - "::*".length()))
+                .toList();
+    }
+
     /** Returns the candidates that a name reaches in the best way. Their full names differ if two imports reach them. */
     public <T> List<T> meant(String written, Collection<T> candidates, Function<T, String> fullName) {
         Function<T, Way> ways = fullName.andThen(full -> way(StLexer.upper(written), full));

@@ -79,8 +79,13 @@ public record Controller(String name, List<Block> blocks, ControllerInterface bo
                 || !variable.type().fit(greatest).equals(new StValue.Known(greatest))) {
             throw new ModelException(
                     variable.location(),
-                    "the range '%s' does not fit the type %s"
-                            .formatted(line, variable.type().name()));
+                    "the range '%s' does not fit the type %s%s"
+                            .formatted(
+                                    line,
+                                    variable.type().name(),
+                                    variable.declared().isGeneric()
+                                            ? "; to give this ANY pin another, pass its value through a block with a type, such as INT2INT"
+                                            : ""));
         }
         Cell.Range range = new Cell.Range(least, greatest);
         for (Cell cell : variable.cells()) {

@@ -55,7 +55,7 @@ final class FirstValues {
     }
 
     /** Whether a block comes to the same result if one of its inputs has another type than later. */
-    private static boolean computesAlike(Pin input, DataType first) {
+    static boolean computesAlike(Pin input, DataType first) {
         Variable own = input.variable();
         DataType later = own.type();
         String function = input.block().function().orElse("");

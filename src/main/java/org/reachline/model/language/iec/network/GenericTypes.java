@@ -1,5 +1,7 @@
 package org.reachline.model.language.iec.network;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.DataType;
+import org.reachline.model.language.iec.st.StOperators;
 import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.iec.st.Variable;
 
@@ -44,7 +47,10 @@ final class GenericTypes {
     /** The pin of a subapplication from which an input has its first value. */
     private final Map<Pin, Pin> valued;
 
-    private final Set<Block> feedingGenericInputs = new HashSet<>();
+    /** What carries a value from outside whose type nothing tells. It stays open, since any one type might be too narrow. */
+    private final Set<Variable> leftOpen = new HashSet<>();
+
+    private final ListMultimap<Block, Pin> genericDestinations = ArrayListMultimap.create();
     private final Set<Pin> feedingTypedInputs = new HashSet<>();
     private final LimitedTotal steps = new LimitedTotal(Limit.ELEMENTS);
 
@@ -56,7 +62,7 @@ final class GenericTypes {
         this.valued = valued;
         wires.forEach((to, from) -> {
             if (to.variable().declared().isGeneric()) {
-                feedingGenericInputs.add(from.block());
+                genericDestinations.put(from.block(), to);
             } else {
                 feedingTypedInputs.add(from);
             }
@@ -69,13 +75,55 @@ final class GenericTypes {
 
     /** The pins that nothing feeds get their types last, since those say nothing of a value from outside. */
     void resolve() {
-        List<Variable> unfed = blocks.stream().flatMap(this::unfedPins).toList();
+        List<Variable> unfed = Stream.concat(blocks.stream().flatMap(this::unfedPins), receivedWithoutType())
+                .toList();
         spreadTypes();
+        leaveOutsideValuesOpen();
         for (Variable pin : unfed) {
             FIRST_TYPES.stream().filter(pin.declared()::accepts).findFirst().ifPresent(type -> give(pin, type));
         }
         spreadTypes();
         blocks.forEach(this::finish);
+    }
+
+    /** Only a destination with a type of its own tells FORTE what to receive. */
+    private Stream<Variable> receivedWithoutType() {
+        return wires.values().stream()
+                .filter(pin -> pin.block().kind == Block.Kind.IO
+                        && pin.key().startsWith("RD_")
+                        && !feedingTypedInputs.contains(pin))
+                .map(Pin::variable);
+    }
+
+    private void leaveOutsideValuesOpen() {
+        blocks.stream()
+                .filter(block -> block.parent == null)
+                .forEach(top -> top.inputs.values().forEach(this::leaveOpen));
+        int known = 0;
+        while (known < leftOpen.size()) {
+            known = leftOpen.size();
+            steps.spend(blocks.size(), blocks.getFirst().instance.location());
+            Stream.of(wires, valued)
+                    .forEach(sources -> sources.forEach((to, from) -> {
+                        if (leftOpen.contains(from.variable())) {
+                            leaveOpen(to.variable());
+                        }
+                    }));
+            blocks.stream()
+                    .filter(block ->
+                            block.hasAlgorithms() && operands(block).stream().anyMatch(leftOpen::contains))
+                    .forEach(block -> block.variables.forEach((key, variable) -> {
+                        if (!block.inputs.containsKey(key)) {
+                            leaveOpen(variable);
+                        }
+                    }));
+        }
+    }
+
+    private void leaveOpen(Variable variable) {
+        if (variable.type().isGeneric()) {
+            leftOpen.add(variable);
+        }
     }
 
     private void spreadTypes() {
@@ -105,7 +153,7 @@ final class GenericTypes {
     }
 
     private boolean onlyPassesOn(Block block) {
-        return block.function().filter(CHOOSING::contains).isPresent() && !feedingGenericInputs.contains(block);
+        return block.function().filter(CHOOSING::contains).isPresent() && !genericDestinations.containsKey(block);
     }
 
     private boolean flowForward() {
@@ -142,7 +190,7 @@ final class GenericTypes {
             Optional<DataType> widest =
                     block.hasAlgorithms() ? widest(operands(block)).or(() -> widest(variables)) : Optional.empty();
             List<Variable> open = variables.stream()
-                    .filter(variable -> variable.type().isGeneric())
+                    .filter(variable -> variable.type().isGeneric() && !leftOpen.contains(variable))
                     .toList();
             if (widest.isPresent() && !open.isEmpty()) {
                 open.forEach(variable -> give(variable, widest.orElseThrow()));
@@ -190,7 +238,7 @@ final class GenericTypes {
     }
 
     /** The inputs of a selection are never combined, so an INT and a UINT may both pass as a DINT. */
-    private static void widenChoices(Block block) {
+    private void widenChoices(Block block) {
         List<Variable> choices = operands(block);
         Predicate<DataType> holdsAll = type -> choices.stream().allMatch(choice -> type.accepts(choice.type()));
         if (choices.stream().map(Variable::type).noneMatch(holdsAll)) {
@@ -211,25 +259,27 @@ final class GenericTypes {
             if (!type.isTracked() || type.isGeneric() || scalesTime || type.equals(common)) {
                 continue;
             }
+            boolean hasSint = FIRST_TYPES.getFirst().equals(common)
+                    || FIRST_TYPES.getFirst().equals(type);
+            String hint = hasSint ? ", or give a value to an empty input, which is SINT#0" : "";
             if (common != null
                     && (CHOOSING.contains(function) || COMPETING.contains(function))
-                    && feedingGenericInputs.contains(block)) {
-                throw block.instance.unsupported("%s, whose result is now %s and now %s; give its inputs one type"
-                        .formatted(block.path, common.name(), type.name()));
+                    && !genericDestinations.get(block).stream().allMatch(pin -> hasSint && comparesSintAlike(pin))) {
+                throw block.instance.unsupported("%s, whose result is now %s and now %s; give its inputs one type%s"
+                        .formatted(block.path, common.name(), type.name(), hint));
             } else if (common == null || type.accepts(common)) {
                 common = type;
             } else if (!common.accepts(type)) {
                 throw block.instance.error(
                         "%s gets the types %s and %s, of which neither holds the other; convert one%s"
-                                .formatted(
-                                        block.path,
-                                        common.name(),
-                                        type.name(),
-                                        List.of(common, type).contains(FIRST_TYPES.getFirst())
-                                                ? ", or give a value to an empty input, which is SINT#0"
-                                                : ""));
+                                .formatted(block.path, common.name(), type.name(), hint));
             }
         }
+    }
+
+    private static boolean comparesSintAlike(Pin input) {
+        return input.block().function().filter(StOperators::isComparison).isPresent()
+                && FirstValues.computesAlike(input, FIRST_TYPES.getFirst());
     }
 
     private static List<Variable> generic(Map<String, Variable> variables) {
@@ -240,10 +290,11 @@ final class GenericTypes {
     }
 
     /** Returns whether that has changed the variable's type. */
-    private static boolean give(Variable variable, DataType type) {
+    private boolean give(Variable variable, DataType type) {
         if (!variable.declared().isGeneric()
                 || variable.cells().isEmpty()
                 || type.isGeneric()
+                || leftOpen.contains(variable)
                 || variable.type().equals(type)) {
             return false;
         }

@@ -2,6 +2,7 @@ package org.reachline.model.language.iec.network;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,8 @@ final class GlobalConstants {
      */
     List<XmlNode> find(String name, XmlNode user) {
         String file = user.location().file();
-        List<Constant> named =
-                visible.computeIfAbsent(file, _ -> visibleTo(user)).get(StLexer.simpleName(name));
+        ListMultimap<String, Constant> constants = visible.computeIfAbsent(file, _ -> visibleTo(user));
+        List<Constant> named = constants.get(StLexer.simpleName(name));
         NameScope scope = types.scopeOf(user);
         List<Constant> meant = named.stream()
                 .filter(constant -> constant.declaration().location().file().equals(file))
@@ -48,8 +49,24 @@ final class GlobalConstants {
                     : named.stream()
                             .filter(constant -> imports.contains(constant.inPackage()))
                             .toList();
+            if (!meant.isEmpty() && imports.isEmpty() && !name.contains("::")) {
+                requireImportedGroups(meant.getFirst(), scope, constants.values(), user);
+            }
         }
         return meant.stream().map(Constant::declaration).toList();
+    }
+
+    /** A group that is imported whole comes before an older name, and its file may have been forgotten. */
+    private static void requireImportedGroups(
+            Constant older, NameScope scope, Collection<Constant> found, XmlNode user) {
+        for (String imported : scope.importedWhole()) {
+            if (!imported.equals(scope.own())
+                    && found.stream().noneMatch(constant -> constant.inGroup().startsWith(imported + "::"))) {
+                throw user.error(
+                        "%s may be a constant of the import %s::*, whose file may be missing; add its library, or write %s"
+                                .formatted(older.declaration().name(), imported, older.inGroup()));
+            }
+        }
     }
 
     private ListMultimap<String, Constant> visibleTo(XmlNode user) {

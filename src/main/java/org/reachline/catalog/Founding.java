@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Appointments;
@@ -114,7 +115,7 @@ record Founding(Transport transport, Roster roster, String certificate, Census c
         if (!lacksMember() && mayLackWrites(source.held(), replies)) {
             return new Outcome(
                     Outcome.Kind.MAY_LACK_WRITES,
-                    "The catalog may lack its last jobs, since most members have an empty, copied or restored folder. Put their own disks back, or run 'catalog recover' to go on from these");
+                    "The catalog may lack its last jobs, since most members have an empty, copied or restored folder, or a log with a broken end. Put their own disks back, or run 'catalog recover' to go on from these");
         }
         return start(group, source, replies);
     }
@@ -246,14 +247,26 @@ record Founding(Transport transport, Roster roster, String certificate, Census c
     private boolean mayLackWrites(Holding source, Map<Peer, CatalogRequest.Read.Reply> replies) {
         boolean isFirstSeed =
                 source.copy().wasNeverUsed() && !source.copy().group().equals(GroupId.NONE);
-        Predicate<Peer> mayHaveLostWrites = member -> {
-            CatalogRequest.Read.Reply reply = requireNonNull(replies.get(Group.addressOf(member)));
-            return !reply.isOriginal() && !(isFirstSeed && isAsFormed(reply));
+        long serial = source.copy().group().serial();
+        Function<Peer, CatalogRequest.Read.Reply> replyOf =
+                member -> requireNonNull(replies.get(Group.addressOf(member)));
+        Predicate<Peer> mayHaveLostDisk = member -> {
+            CatalogRequest.Read.Reply reply = replyOf.apply(member);
+            // A later seed is passed over as a source, and may stand where the member's disk was lost.
+            boolean hasOnlyLaterSeeds = !source.copy().wasNeverUsed()
+                    && reply.copies().stream()
+                            .allMatch(held -> held.copy().group().serial() > serial);
+            return hasOnlyLaterSeeds || (!reply.isOriginal() && !(isFirstSeed && isAsFormed(reply)));
         };
+        // A plain power cut may tear a write on every member, so a ragged end counts only beside a lost disk.
+        Predicate<Peer> mayHaveLostEnd = member -> replyOf.apply(member).copies().stream()
+                .anyMatch(held -> held.copy().ragged() && held.copy().group().serial() >= serial);
+        boolean mostMayHaveLostWrites = roster.group().members().stream().anyMatch(mayHaveLostDisk)
+                && roster.group().hasMajority(mayHaveLostDisk.or(mayHaveLostEnd));
         // Releases up to 0.6.0 did not note that their catalog had served.
         return !roster.lineage().awaitsFirstStart()
                 && (roster.lineage().hasServed() || !source.copy().wasNeverUsed())
-                && (source.isOfOtherCatalogThan(roster) || roster.group().hasMajority(mayHaveLostWrites));
+                && (source.isOfOtherCatalogThan(roster) || mostMayHaveLostWrites);
     }
 
     /** Tells whether a member holds just what {@code cluster form} wrote, as one does that a broken first founding did not seed. One that was formed again lacks its reservation. */

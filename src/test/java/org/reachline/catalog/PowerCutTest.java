@@ -221,9 +221,6 @@ class PowerCutTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a start with all members takes a seed for the member's own disk",
-            failsWith = "the last write")
     void aSeedOnAnEmptiedDiskDoesNotHideTheLossOfASecondOne() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("early", "written");
@@ -242,9 +239,6 @@ class PowerCutTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a start with all members takes a damaged last write for a torn one",
-            failsWith = "the last write")
     void damageToTheOnlyCopyOfTheLastWriteStallsAStartWithAllMembers() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("early", "written");

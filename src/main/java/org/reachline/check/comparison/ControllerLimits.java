@@ -1,11 +1,14 @@
 package org.reachline.check.comparison;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,22 +42,47 @@ final class ControllerLimits {
         }
     }
 
-    /** Whether each variable has kept its range. Those with new names are paired by their order, and controllers with new names in any way. */
+    /**
+     * Whether each variable has kept its range, given that {@link SameModel} finds the ranges on the same places. Controllers with new names
+     * are paired in any way.
+     */
     static boolean areAlike(CheckedModel old, CheckedModel revised) {
+        IdentityHashMap<ControllerSettings, Set<String>> stored = new IdentityHashMap<>();
+        Stream.of(old, revised)
+                .flatMap(side -> RangedPlaces.in(side).stream())
+                .forEach(one -> stored.put(one.settings(), one.byVariable().keySet()));
         MapDifference<String, ControllerSettings> modules = Maps.difference(old.controllers, revised.controllers);
-        return ControllerSuccessions.between(old, revised).stream().allMatch(one -> areAlike(one.before(), one.after()))
+        return ControllerSuccessions.between(old, revised).stream()
+                        .allMatch(one -> areAlike(one.before(), one.after(), stored))
                 && modules.entriesOnlyOnLeft().values().stream()
                         .allMatch(before -> modules.entriesOnlyOnRight().values().stream()
-                                .anyMatch(after -> areAlike(before, after)));
+                                .anyMatch(after -> areAlike(before, after, stored)));
     }
 
-    private static boolean areAlike(ControllerSettings before, ControllerSettings after) {
+    /** Of the renamed variables without places, inputs are paired by their order. Nothing tells the others apart, so their ranges must agree. */
+    private static boolean areAlike(
+            ControllerSettings before,
+            ControllerSettings after,
+            IdentityHashMap<ControllerSettings, Set<String>> stored) {
         MapDifference<String, Values> variables = Maps.difference(before.variables(), after.variables());
-        List<Values> gone = List.copyOf(variables.entriesOnlyOnLeft().values());
-        List<Values> added = List.copyOf(variables.entriesOnlyOnRight().values());
+        Map<String, Values> gone = variables.entriesOnlyOnLeft();
+        Map<String, Values> added = variables.entriesOnlyOnRight();
+        List<Values> unstored = without(gone, stored.getOrDefault(before, Set.of()));
         return variables.entriesDiffering().isEmpty()
-                && (gone.equals(added)
-                        || Stream.concat(gone.stream(), added.stream()).allMatch(values -> values.range() == null));
+                && (Stream.concat(gone.values().stream(), added.values().stream())
+                                .allMatch(values -> values.range() == null)
+                        || (HashMultiset.create(gone.values()).equals(HashMultiset.create(added.values()))
+                                && unstored.equals(without(added, stored.getOrDefault(after, Set.of())))
+                                && unstored.stream()
+                                                .filter(values -> !values.isInput())
+                                                .distinct()
+                                                .count()
+                                        <= 1));
+    }
+
+    private static List<Values> without(Map<String, Values> variables, Set<String> names) {
+        return List.copyOf(
+                Maps.filterKeys(variables, name -> !names.contains(name)).values());
     }
 
     private void compare(String prefix, String variable, Values before, @Nullable Values after, String where) {

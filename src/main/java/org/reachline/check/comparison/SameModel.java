@@ -1,14 +1,13 @@
 package org.reachline.check.comparison;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.graph.Traverser;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.decide.KeepLoss;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
-import org.reachline.model.language.ControllerSettings;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Assumption;
 import org.reachline.model.language.text.OpenInput;
@@ -124,23 +123,20 @@ final class SameModel {
         return form;
     }
 
-    /** Keeps each controller's ranges with it, among twins too. */
+    /** Keeps each range with its controller, among twins too, and with its variable. */
     private static void labelRanges(CheckedModel side, NamelessForm form) {
-        for (String where : side.controllers.isEmpty() ? Set.<String>of() : side.names()) {
-            for (Instance instance : side.assumed(where).instances.values()) {
-                ControllerSettings settings = side.controllers.get(instance.module());
-                if (settings != null) {
-                    form.labelPlaces(
-                            side.indexOf(where),
-                            "ranges "
-                                    + settings.variables().values().stream()
-                                            .filter(values -> values.range() != null)
-                                            .map(Object::toString)
-                                            .sorted()
-                                            .toList(),
-                            KeepLoss.placesOf(instance).toList());
-                }
-            }
+        for (RangedPlaces one : RangedPlaces.in(side)) {
+            var ranged = Maps.filterValues(one.settings().variables(), values -> values.range() != null);
+            form.labelPlaces(
+                    one.configuration(),
+                    "ranges "
+                            + ranged.values().stream()
+                                    .map(Object::toString)
+                                    .sorted()
+                                    .toList(),
+                    KeepLoss.placesOf(one.instance()).toList());
+            ranged.forEach((name, values) -> form.labelPlaces(
+                    one.configuration(), "range " + values, one.byVariable().get(name)));
         }
     }
 

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.language.Sources;
-import org.reachline.testing.KnownIssue;
 
 /** A range stays with its variable, wherever the controller stands. */
 final class ControllerRangesTest extends WithGate {
@@ -58,7 +57,6 @@ final class ControllerRangesTest extends WithGate {
     }
 
     @Test
-    @KnownIssue(because = "renamed variables are paired by their order", failsWith = "the range that has moved")
     void aRangeMayNotMoveBetweenVariablesThatAreRenamedAndReordered() {
         String swapped = BLOCK.replace("A := (A", "Y := (Y")
                 .replace("B := (B", "X := (X")
@@ -68,12 +66,22 @@ final class ControllerRangesTest extends WithGate {
         assertThat(weakened(files(MODEL.replace("A=", "X="), swapped)))
                 .as("the range that has moved")
                 .isNotEmpty();
+        assertThat(weakened(files(MODEL.replace("A=", "Y="), swapped)))
+                .as("only the unused controller has no net that tells its variables apart")
+                .isNotEmpty();
+        String used = MODEL.replace("import \"Spare.fbt\" with range \"A=0..5\"", "");
+        assertThat(weakened(files(used, BLOCK), files(used.replace("A=", "X="), swapped)))
+                .isNotEmpty();
+        assertThat(weakened(files(used, BLOCK), files(used.replace("A=", "Y="), swapped)))
+                .isEmpty();
     }
 
     private List<String> weakened(Sources revised, String... accepted) {
-        return gate.compare(files(MODEL, BLOCK), revised, gate::check, accepted)
-                .against()
-                .weakened();
+        return weakened(files(MODEL, BLOCK), revised, accepted);
+    }
+
+    private List<String> weakened(Sources old, Sources revised, String... accepted) {
+        return gate.compare(old, revised, gate::check, accepted).against().weakened();
     }
 
     private static Sources files(String model, String block) {

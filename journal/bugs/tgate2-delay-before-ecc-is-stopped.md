@@ -7,3 +7,6 @@ Found by a tester that is a model. The fix of `tgate-new-input-hides-stopped-ecc
 - **Fix:** A timer that only old causes start counts as old. So do the starters of an old timer that no longer moves the ECC, unless it started itself. Counting each reaction that brings the ECC an old input was rejected: a free-running clock wired to that input would hide a jam.
 - **Test:** `ControllersAloneTest.aDelayMayComeBeforeABlock`, which also sees an `E_CYCLE` stopped.
 - **Left:** A chain of several new delays may still need `--accept`.
+
+**This fix was undone, and the bug is open.** A tester, who is a model, showed that it passed a jam. OLD is `Idle -GO-> Run -DONE-> Idle`, with DONE from an `E_DELAY` that TEST also starts. The revision has `Run -TEST-> Run` in place of the DONE transition.
+The fix took a timer that no longer moves the ECC for a removed delay. A next try should inherit a timer's starters only if the timer is gone, and only those that now take a transition that its expiry took.

@@ -3,13 +3,10 @@ package org.reachline.check.comparison;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
@@ -44,7 +41,6 @@ final class StoppedCharts implements Easing {
             return Stream.empty();
         }
         SetMultimap<String, String> before = causes(old, counterparts);
-        addDelayed(before, now);
         if (now.keySet().stream()
                 .allMatch(mark -> !before.containsKey(mark) || before.get(mark).containsAll(now.get(mark)))) {
             return Stream.empty();
@@ -52,44 +48,6 @@ final class StoppedCharts implements Easing {
         narrowed.put(
                 property.title(), property.withClaim(new Claim.Holds(narrow(live.formula(), before), live.scope())));
         return Stream.of("");
-    }
-
-    /**
-     * A delay between an event and an ECC may come or go. A timer that only old causes start cannot expire more often than they come,
-     * whereas one that starts itself again can hide a jam.
-     */
-    private void addDelayed(SetMultimap<String, String> before, SetMultimap<String, String> now) {
-        if (before.entries().containsAll(now.entries())) {
-            return;
-        }
-        for (var cause : List.copyOf(Sets.difference(before.entries(), now.entries()))) {
-            Set<String> starters = startersOf(cause.getValue(), old);
-            if (!starters.contains(cause.getValue())) {
-                before.putAll(cause.getKey(), starters);
-            }
-        }
-        for (var cause : List.copyOf(Sets.difference(now.entries(), before.entries()))) {
-            Set<String> starters = startersOf(cause.getValue(), revised);
-            if (!starters.isEmpty() && before.get(cause.getKey()).containsAll(starters)) {
-                before.put(cause.getKey(), cause.getValue());
-            }
-        }
-    }
-
-    /** Returns the causes of the reactions that start a timer, or none unless the given cause is its expiry. */
-    private static Set<String> startersOf(String cause, CheckedModel side) {
-        String expires = " expires";
-        if (!cause.endsWith(expires)) {
-            return Set.of();
-        }
-        String running = cause.substring(0, cause.length() - expires.length()).replace(": ", ".") + ".running";
-        return side.nets().stream()
-                .flatMap(net -> net.transitions().stream()
-                        .filter(transition -> transition.puts().stream()
-                                .anyMatch(put ->
-                                        net.places().get(put.place()).name().startsWith(running))))
-                .map(StoppedCharts::causeOf)
-                .collect(Collectors.toSet());
     }
 
     /** Returns what sets off the moves that some properties ask for, by the name of the transition that marks them. */

@@ -5,8 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.io.File;
 import java.io.IOException;
@@ -16,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -35,12 +32,9 @@ public final class ComparedLibraries {
     /** The revision that is nearest to each library, and the first of all. */
     private final List<Path> owners;
 
-    private final Map<Path, Path> foldersOfRevisions;
-
     public ComparedLibraries(Path old, List<Path> revisions, List<Path> given) {
         this.old = old;
         this.given = List.copyOf(given);
-        foldersOfRevisions = Maps.toMap(revisions, Checkouts::folderOf);
         owners = Stream.concat(
                         given.stream().flatMap(library -> nearest(library, revisions).stream()),
                         revisions.stream().limit(1))
@@ -60,10 +54,7 @@ public final class ComparedLibraries {
 
     /** Throws {@link IllegalArgumentException} if the paths do not tell which types are the model's own. */
     public Libraries of(Path model) {
-        Path own = Checkouts.folderOf(model);
-        Set<Path> inner = Maps.filterValues(foldersOfRevisions, folder -> folder.startsWith(own) && !folder.equals(own))
-                .keySet();
-        List<Checkouts> apart = Streams.concat(Stream.of(old), owners.stream(), inner.stream())
+        List<Checkouts> apart = Stream.concat(Stream.of(old), owners.stream())
                 .map(other -> Checkouts.of(model, other, given))
                 .filter(Checkouts::areApart)
                 .distinct()

@@ -281,4 +281,4 @@ Two models that wrote none of the changes read the changed tests of the catalog,
 - The scripts for a new secret, a replaced member and the late worker needed growth, and their ports no longer reach the first trigger. Tests in the project cover those.
 
 `LauncherTest.aBackupOfOneMemberRestoresTheWholeCluster` expects exit code 3 and the new message for the job that the restore has lost, in place of 2. The fix changed that on purpose.
-`TokensTest.noOldSecretReturnsWithTheConnectionFileOfABackup` now changes the secret as the manual says, by the credentials alone. A whole new file has another `cluster_id`, and is another cluster's. No second reader has seen these two.
+`TokensTest.noOldSecretReturnsWithTheConnectionFileOfABackup` now changes the secret as the manual says, by the credentials alone. A whole new file has another `cluster_id`, and is another cluster's. A second model read both: the first is stricter, and the second keeps its assertions but no longer covers a wholly new file.

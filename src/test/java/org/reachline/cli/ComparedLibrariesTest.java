@@ -141,6 +141,25 @@ final class ComparedLibrariesTest {
                 .contains("NEW: Line.fits", "nothing new");
     }
 
+    @Test
+    @KnownIssue(because = "a model in a subfolder is taken for another checkout", failsWith = "expected: 1 but was: 0")
+    void aSecondModelInASubfolderTakesNoLibraryAway() throws IOException {
+        for (String types : List.of("old/types", "old/cell/types", "new/types", "new/cell")) {
+            writeType(types, 3);
+        }
+        writeType("new/cell/types", 6);
+
+        assertThat(new BlockCommands(folder)
+                        .check(
+                                1,
+                                writeModel("new"),
+                                writeModel("new/cell"),
+                                "--new-only",
+                                "--against=" + writeModel("old"),
+                                "--library=" + folder.resolve("new/cell/types")))
+                .contains("NEW: Line.fits");
+    }
+
     private void link(String name, String target) throws IOException {
         Files.createDirectories(folder.resolve(name).resolveSibling(""));
         Files.createSymbolicLink(folder.resolve(name), folder.resolve(target));

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.reachline.testing.KnownIssue;
 
 class LargeModelsTest {
     private static final long ROOM_BYTES = 100;
@@ -46,6 +47,15 @@ class LargeModelsTest {
         submit("bob", "second of Bob", 40);
 
         assertThat(begun).containsExactly("0", "1", "2", "first of Bob");
+    }
+
+    @Test
+    @KnownIssue(because = "one owner's weight may take the others' share too", failsWith = "first of Bob")
+    void norForModelsThatOutweighTheHeap() {
+        night(1, 10 * ROOM_BYTES);
+        submit("bob", "first of Bob", 1);
+
+        assertThat(begun).contains("first of Bob");
     }
 
     @Test

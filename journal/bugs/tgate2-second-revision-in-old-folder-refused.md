@@ -9,3 +9,5 @@ Found by a tester that is a model, in the mended gate.
 
 **This fix was undone, and the bug is open.** A tester, who is a model, ran `check new/main.tnces new/cell/main.tnces --library new/cell/types --against old/main.tnces`. The first model was silently read with the sound `new/types`, in place of the broken library, and passed.
 The tester put that down, by reading, to this fix and to `owners` in `ComparedLibraries`. Undoing this fix did not end it, so it comes from `owners`, and is open too: `ComparedLibrariesTest.aSecondModelInASubfolderTakesNoLibraryAway`. A next try should skip inner folders for OLD alone, and exit 2 where a given library would be swapped between nested revisions.
+
+Both are now mended by [another rule](tlast1-inner-model-takes-library-away.md).

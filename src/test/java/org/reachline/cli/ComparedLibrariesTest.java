@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.testing.KnownIssue;
 
 /** Each of two models that are compared is read with its own types. The revision's type counts too far. */
 final class ComparedLibrariesTest {
@@ -31,11 +30,11 @@ final class ComparedLibrariesTest {
             new/plc        | new/types      | old/plc        | old/types      | new/types
             new/plc        | new/types      | old/plc        | old/types      | new
             new/plc        | new/types      | old/plc        | old/blocks     | new/types
-            new/plc        | new/types      | old/control    | old/types      | new/types
-            new/plc/line   | new/types      | old/plc        | old/types      | new/types
-            new/plc/line   | new/types      | old/plc        | old/types      | old/types
+            new/plc        | new/types      | old/control    | old/types      | new/types old/types
             new/plc/line   | new/types      | old/plc        | old/types      | old/types new/types
-            new            | new/types      | old/plc        | old/types      | new/types
+            new/plc/line   | new/types      | old/plc        | old/types      | old new
+            new            | new/types      | old/plc        | old/types      | new/types old/types
+            work/plc/line  | work/types     | work/old/plc   | work/old/types | work/old/types work/types
             new/plc/line   | new/types      | old/plc        | old/blocks     | new/types old/blocks
             work/plc/line  | work/types     | work/old/plc   | work/old/types | work/types work/old/types
             work           | work/types     | work/old       | work/old/types | work/types
@@ -69,16 +68,50 @@ final class ComparedLibrariesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "new/plc/line, new/types, old/plc, old/blocks",
-        "work/plc/line, work/types, work/old/plc, work/old/types"
-    })
-    void typesThatCannotBeToldApartAreRefused(String revision, String types, String old, String oldTypes)
+    @CsvSource(delimiter = '|', textBlock = """
+            # the revision | its types      | the old model  | its types      | library        | its rival
+            new/plc        | new/types      | old/control    | old/types      | new/types      | old/types
+            new/plc/line   | new/types      | old/plc        | old/types      | new/types      | old/types
+            new/plc/line   | new/types      | old/plc        | old/types      | old/types      | new/types
+            new/plc/line   | new/types      | old/plc        | old/types      | new            | old
+            new/plc/line   | new/lib/types  | old/plc        | old/lib/types  | new/lib/types  | old/lib/types
+            new            | new/types      | old/plc        | old/types      | new/types      | old/types
+            new/plc/line   | new/types      | old/plc        | old/blocks     | new/types      | old/blocks
+            work/plc/line  | work/types     | work/old/plc   | work/old/types | work/types     | work/old/types
+            work/plc/line  | work/types     | work/old/plc   | work/old/types | work/old/types | work/types
+            new/plc        | new/types      | old/plc        | good/types     | good/types     | new/types
+            """)
+    void typesThatCannotBeToldApartAreRefused(
+            String revision, String types, String old, String oldTypes, String library, String rival)
             throws IOException {
         writeType(types, 6);
         writeType(oldTypes, 3);
 
-        assertThat(compare(2, revision, old, types)).contains("cannot tell", oldTypes);
+        assertThat(compare(2, revision, old, library)).contains("cannot tell", folder.resolve(rival) + ";");
+    }
+
+    @Test
+    void aModelMayMoveWhileItsTypesStayTheSame() throws IOException {
+        writeType("new/types", 3);
+        writeType("old/types", 3);
+
+        assertThat(compare(0, "new/plc/line", "old/plc", "new/types")).contains("nothing new");
+    }
+
+    @Test
+    void revisionsThatGiveTheOldModelDifferentTypesAreRefused() throws IOException {
+        writeType("old/types", 6);
+        writeType("old/cell/types", 3);
+        writeType("new/cell/types", 6);
+
+        assertThat(new BlockCommands(folder)
+                        .check(
+                                2,
+                                writeModel("new/cell"),
+                                writeModel("new"),
+                                "--against=" + writeModel("old"),
+                                "--library=" + folder.resolve("new/cell/types")))
+                .contains("in a command of its own");
     }
 
     @ParameterizedTest
@@ -123,9 +156,6 @@ final class ComparedLibrariesTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "only the first revision is hidden from the old model",
-            failsWith = "cannot read the type Tally: it may be")
     void theOldModelSearchesNoRevisionInItsFolder() throws IOException {
         writeType("work/types", 3);
         writeType("work/good/types", 3);
@@ -142,7 +172,6 @@ final class ComparedLibrariesTest {
     }
 
     @Test
-    @KnownIssue(because = "a model in a subfolder is taken for another checkout", failsWith = "expected: 1 but was: 0")
     void aSecondModelInASubfolderTakesNoLibraryAway() throws IOException {
         for (String types : List.of("old/types", "old/cell/types", "new/types", "new/cell")) {
             writeType(types, 3);

@@ -98,7 +98,7 @@ public final class Revisions {
     public List<Variant> variants(List<Path> files, BiFunction<Path, Libraries, Sources> collector) {
         Function<Path, Libraries> libraries = against == null
                 ? _ -> new Libraries(blocks.libraries())
-                : new ComparedLibraries(against, files, blocks.libraries())::of;
+                : new ComparedLibraries(against, blocks.libraries())::ofRevision;
         Function<Path, Sources> reader = file -> collector.apply(file, libraries.apply(file));
         Map<String, String> values = constants.values();
         return sweeps()
@@ -143,10 +143,10 @@ public final class Revisions {
         }
         checkArgument(only.isEmpty(), "--against needs every requirement of both models, so it refuses --only");
         checkArgument(!sweeps(), "--against takes one value for each constant of --set");
-        ComparedLibraries libraries = new ComparedLibraries(against, revisions, blocks.libraries());
+        ComparedLibraries libraries = new ComparedLibraries(against, blocks.libraries());
         // Types that cannot be told apart are refused before anything is checked.
-        revisions.forEach(libraries::of);
-        Sources files = Sources.collect(against, libraries.of(against));
+        revisions.forEach(libraries::ofRevision);
+        Sources files = libraries.collectOld(revisions);
         Sources old = OldModel.askedLike(complete(files, constants.values()), files);
         var _ = ModelReader.parse(old);
         return old;

@@ -1,7 +1,5 @@
 package org.reachline.model.language;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Joiner;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
@@ -68,7 +66,7 @@ final class BlockTypeSearch {
         addPlace(folderOf(controller), MOST_OWN_ENTRIES, libraries.hiddenBelow(folderOf(controller), controller));
         if (!libraries.borrowed().isEmpty()) {
             // The model may have the same types in a folder of another name.
-            Path checkout = requireNonNull(libraries.checkouts()).own();
+            Path checkout = libraries.checkout();
             addPlace(checkout, MOST_OWN_ENTRIES, libraries.hiddenBelow(checkout, controller));
             libraries.borrowed().forEach(library -> addPlace(library, Integer.MAX_VALUE, _ -> false));
         }
@@ -256,6 +254,11 @@ final class BlockTypeSearch {
 
     private static Path folderOf(Path file) {
         return Optional.ofNullable(file.getParent()).orElse(Path.of("."));
+    }
+
+    /** Returns the files of types and constants in a folder and its subfolders, as far as a controller's own are searched. */
+    static List<Path> filesBelow(Path folder) {
+        return List.copyOf(list(folder, DEEPEST, MOST_OWN_ENTRIES, _ -> false).values());
     }
 
     /** It passes over what is hidden or cannot be read. */

@@ -143,7 +143,7 @@ public record Decisions(
         return questions == board.questions().digest();
     }
 
-    /** Posts it all to a board of the same model, which replays the failures that are new to it. */
+    /** Posts it all to a board of the same model, which replays the failures that are new to it, or shorter than its own. */
     public void postTo(Board board) {
         if (!areAbout(board)) {
             return;
@@ -197,7 +197,13 @@ public record Decisions(
         }
         switch (ruling) {
             case Ruling.Passed proof -> board.pass(question, proof);
-            case Ruling.Failed failure -> board.fail(question, failure);
+            case Ruling.Failed failure -> {
+                if (board.failure(question)
+                        .filter(known -> known.length() <= failure.length())
+                        .isEmpty()) {
+                    board.fail(question, failure);
+                }
+            }
             case Ruling.Seen _ -> board.see(question);
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.reachline.model.Move;
 import org.reachline.model.language.ModelReader;
@@ -50,6 +51,23 @@ class BoardTest {
                 .isInstanceOf(IllegalStateException.class);
 
         assertThat(board.isOpen(WHOLE)).isTrue();
+    }
+
+    @Test
+    void aSentFailureIsReplayedOnlyIfItIsShorterThanTheKnownOne() {
+        Ruling.Failed known = new Ruling.Failed("a walk", List.of(LIGHT, BURN));
+        board.fail(WHOLE, known);
+
+        sent(List.of(BURN, BURN)).postTo(board);
+
+        assertThat(board.failure(WHOLE)).contains(known);
+        assertThatThrownBy(() -> sent(List.of(BURN)).postTo(board)).isInstanceOf(IllegalStateException.class);
+    }
+
+    private Decisions sent(List<Move> failing) {
+        Map<Integer, Ruling> rulings =
+                Map.of(board.questions().all().indexOf(WHOLE), new Ruling.Failed("a walk", failing));
+        return new Decisions(board.questions().digest(), rulings, List.of(), Map.of(), Map.of(), 0, false, null);
     }
 
     /** The lamp can be mended only late in the loop's second wait. */

@@ -70,6 +70,7 @@ final class JobDeciders {
     private boolean fromStore;
     private long savedMillis;
     private @Nullable VerdictsSoFar shown;
+    private @Nullable Answer taken;
     private int failedLaunches;
 
     /** Is null unless their last task has failed, or was about other questions. */
@@ -209,10 +210,14 @@ final class JobDeciders {
     }
 
     void takeInterim() {
-        Optional.ofNullable(running).flatMap(TaskRun::interim).ifPresent(this::take);
+        Optional.ofNullable(running)
+                .flatMap(TaskRun::interim)
+                .filter(interim -> !interim.equals(taken))
+                .ifPresent(this::take);
     }
 
     void take(Answer answer) {
+        taken = answer;
         post(requireNonNull(answer.decisions()));
         fromStore = answer.source() == Source.STORED;
         savedMillis = answer.outcome().work().savedMillis();

@@ -15,7 +15,7 @@ import org.reachline.proof.cover.CoverQuery;
  * shapes with other times, and would mostly pass it too. That is only a guess, so the ladder's last pass does without it. Thread-safe.
  */
 final class LargeShapes {
-    private static final String KIND = "large shape 1\n";
+    private static final String KIND = "large shape 2\n";
 
     /** A search with a smaller budget costs too little to remember in the store. */
     private static final long LEAST_STORED_WORK = 1_000_000;
@@ -56,6 +56,7 @@ final class LargeShapes {
                         net.switches().size(),
                         net.surePaths().size(),
                         first.facts().size(),
-                        first.signals().size());
+                        // Goals on one slice differ in what their interfaces show, and so in size.
+                        first.signals().stream().map(List::size).sorted().toList());
     }
 }

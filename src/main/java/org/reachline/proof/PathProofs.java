@@ -56,28 +56,37 @@ final class PathProofs {
         List<PathGoal> formulas = wantedFormulas();
         if (effort == Effort.SLICES) {
             return List.of(() -> {
-                formulas.forEach(goal -> attemptOn(
-                        goal,
-                        own -> cluster.rungs.slices(own, effort).stream()
-                                .limit(2)
-                                .toList()));
+                rungByRung(
+                                formulas,
+                                own -> cluster.rungs.slices(own, effort).stream()
+                                        .limit(2)
+                                        .toList())
+                        .forEach(Runnable::run);
                 // The line's search answers these too, if it is needed at all.
                 if (formulas.stream().noneMatch(this::isWanted)) {
                     attemptOnEachStation(builtIn());
                 }
             });
         }
+        List<Runnable> work = rungByRung(formulas, own -> cluster.rungs.slices(own, cluster.onSlices(effort)));
+        work.add(Math.min(formulas.size(), work.size()), () -> attemptOnEachStation(builtIn()));
+        return work;
+    }
+
+    /** All goals get their first rung before any gets its second, so that a hopeless one delays no other. */
+    private List<Runnable> rungByRung(List<PathGoal> some, Function<BitSet, List<Rung>> rungs) {
+        List<List<Runnable>> byGoal =
+                some.stream().map(goal -> attemptsOn(goal, rungs)).toList();
         List<Runnable> work = new ArrayList<>();
-        formulas.forEach(goal ->
-                work.add(() -> attemptOn(goal, own -> cluster.rungs.slices(own, cluster.onSlices(effort)))));
-        work.add(() -> attemptOnEachStation(builtIn()));
+        IntStream.range(0, byGoal.stream().mapToInt(List::size).max().orElse(0))
+                .forEach(turn ->
+                        byGoal.stream().filter(own -> turn < own.size()).forEach(own -> work.add(own.get(turn))));
         return work;
     }
 
     /** Does the same for the searches of the line that serve only some goals. */
     List<Runnable> provingOnLines() {
-        List<Runnable> work = new ArrayList<>();
-        wantedFormulas().forEach(goal -> work.add(() -> attemptOn(goal, own -> cluster.rungs.lines(own, effort))));
+        List<Runnable> work = rungByRung(wantedFormulas(), own -> cluster.rungs.lines(own, effort));
         work.add(() -> cluster.rungs.lines(new BitSet(), effort).stream()
                 .skip(cluster.rungs.commonLines(effort).size())
                 .forEach(line -> attempt(line, builtIn(), Reads.NOTHING)));
@@ -95,12 +104,12 @@ final class PathProofs {
     }
 
     /** @param rungs gives them for the stations that the goal reads */
-    private void attemptOn(PathGoal goal, Function<BitSet, List<Rung>> rungs) {
-        if (isWanted(goal)) {
-            Reads reads = ClaimForms.readsOf(List.of(goal.formula), cluster.line, cluster.modes);
-            rungs.apply(reads.stations(cluster.line, cluster.modes))
-                    .forEach(rung -> attempt(rung, List.of(goal), FairLines.addTo(reads, goal.scope.fairness())));
-        }
+    private List<Runnable> attemptsOn(PathGoal goal, Function<BitSet, List<Rung>> rungs) {
+        Reads reads = ClaimForms.readsOf(List.of(goal.formula), cluster.line, cluster.modes);
+        return rungs.apply(reads.stations(cluster.line, cluster.modes)).stream()
+                .<Runnable>map(
+                        rung -> () -> attempt(rung, List.of(goal), FairLines.addTo(reads, goal.scope.fairness())))
+                .toList();
     }
 
     /** One station that never stops is enough to rule out deadlocks and standstills. */

@@ -22,6 +22,10 @@ import org.reachline.proof.line.ModeOfLine;
 record ProgressGoal(int station, Fires steps, LineCondition state) {
 
     private static final int MOST_COMPOSITES = 3;
+    private static final int MOST_BASIC_LAYERS = 4;
+
+    /** A slice grows through basic stations up to this size. */
+    private static final int MOST_STATIONS = 7;
 
     /** A station that reads more, as a shared transport does, gets a lemma for each of its waits. A slice then needs only the stations of one. */
     private static final int MOST_READ_AT_ONCE = 3;
@@ -57,8 +61,26 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
             }
         });
         return attempts.stream()
+                .flatMap(attempt -> throughBasicStations(attempt, cluster))
+                .distinct()
                 .map(attempt -> new Attempt(attempt.goal, cluster.rungs.forProgress(attempt.slice, effort)))
                 .toList();
+    }
+
+    /**
+     * A basic station has no lemmas of its own, so a slice with one needs what that waits for. Returns an attempt, and the same with each further
+     * layer of those stations. The narrow ones stay, since a wider one's region speaks of stations that a small slice lacks.
+     */
+    private static Stream<Attempt> throughBasicStations(Attempt narrow, ModeCluster cluster) {
+        StationGraph graph = cluster.graph;
+        BitSet reduced = union(graph.composite, graph.counting);
+        BitSet exact = StationGraph.both(narrow.slice.exact(), reduced);
+        BitSet own = narrow.slice.stations();
+        return Stream.iterate(own, some -> union(some, graph.withThoseReadBy(StationGraph.without(some, reduced))))
+                .limit(MOST_BASIC_LAYERS + 1)
+                .filter(slice ->
+                        slice.equals(own) || (slice.cardinality() <= MOST_STATIONS && !slice.equals(graph.stations)))
+                .map(slice -> narrow.goal.on(cluster, exact, slice));
     }
 
     /** A line that is small enough without its deep buffers' counts can show that the inputs of one come. That buffer is then searched alone. */

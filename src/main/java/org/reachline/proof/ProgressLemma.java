@@ -22,20 +22,19 @@ record ProgressLemma(ProgressGoal goal, Rung slice, Map<Integer, LineCondition> 
 
     /** Returns a condition that holds under the sure values of some observables, and under none of the unsure ones. */
     static LineCondition regionOf(RegionQuery.Split split, List<LineCondition> observables) {
-        return decide(split.sure(), split.unsure(), observables, 0);
+        return decide(split.unsure(), observables, 0);
     }
 
     /**
-     * Asks one observable after another. Values that no state has count as sure, and each question is two implications. So the condition also
-     * tells much in a cover that lacks some of the observables.
+     * Asks one observable after another. The cover has each real state, so values that are not unsure are sure, or no state has them. Each question is
+     * two implications. So the condition also tells much in a cover that lacks some of the observables, whatever their order.
      */
-    private static LineCondition decide(
-            List<BitSet> sure, List<BitSet> unsure, List<LineCondition> observables, int next) {
-        if (unsure.isEmpty() || sure.isEmpty()) {
+    private static LineCondition decide(List<BitSet> unsure, List<LineCondition> observables, int next) {
+        if (unsure.isEmpty() || next == observables.size()) {
             return LineCondition.constant(unsure.isEmpty());
         }
-        LineCondition ifSo = decide(having(sure, next, true), having(unsure, next, true), observables, next + 1);
-        LineCondition ifNot = decide(having(sure, next, false), having(unsure, next, false), observables, next + 1);
+        LineCondition ifSo = decide(having(unsure, next, true), observables, next + 1);
+        LineCondition ifNot = decide(having(unsure, next, false), observables, next + 1);
         LineCondition asked = observables.get(next);
         return ifSo.equals(ifNot)
                 ? ifSo

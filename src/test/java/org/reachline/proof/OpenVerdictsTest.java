@@ -81,7 +81,6 @@ class OpenVerdictsTest {
     }
 
     @Test
-    @KnownIssue(because = "a basic station gets no lemma on what it waits for", failsWith = OPEN)
     void aRowWithOneBasicStationIsLive() {
         String line = """
                 module Oven(time) { input condition waiting  input event fetched  output event fetch = enter  output condition painted = baked
@@ -92,10 +91,12 @@ class OpenVerdictsTest {
                 + "property delivers : live unloader.put_down }";
 
         assertDecided(line, line.replace("booth7 : Booth", "booth7 : Oven"));
+        assertThat(openIn(line.replaceAll("(booth[567]) : Booth", "$1 : Oven")))
+                .as(OPEN)
+                .isEmpty();
     }
 
     @Test
-    @KnownIssue(because = "a lemma's condition depends on the order of the observables", failsWith = OPEN)
     void theOrderOfTwoInstancesChangesNoVerdict() {
         String line = """
                 module Crane { input condition waiting, room  output event fetch = grip  output event hung = hang  output condition away = high

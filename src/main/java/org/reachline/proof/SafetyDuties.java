@@ -14,6 +14,7 @@ import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.language.text.RequiredEvent;
+import org.reachline.proof.cover.Logic;
 import org.reachline.proof.line.StationLine;
 
 /** Turns the questions about single states and steps into {@link SafetyDuty}s. Immutable. */
@@ -69,18 +70,22 @@ final class SafetyDuties {
     }
 
     private Optional<List<SafetyDuty>> only(int mode, Formula formula) {
-        return Optional.of(List.of(always(mode, formula)));
+        return Optional.of(always(mode, formula));
     }
 
-    SafetyDuty always(int mode, Formula formula) {
-        return new SafetyDuty(mode, new SafetyDuty.Always(line.condition(mode, formula)));
+    /** Returns those that together say that a formula holds in all states of a mode. */
+    List<SafetyDuty> always(int mode, Formula formula) {
+        return Clauses.of(line, mode, formula).stream()
+                .map(clause -> new SafetyDuty(mode, clause))
+                .toList();
     }
 
     private Optional<List<SafetyDuty>> never(StateFormula formula, ClaimScope scope, boolean mayBeStep) {
         IntStream modes = IntStream.range(0, line.modes().size()).filter(scope::judges);
         return switch (formula) {
             case StateFormula.Marking(List<Formula> formulas) ->
-                Optional.of(modes.mapToObj(mode -> always(mode, new Formula.Not(formulas.get(mode))))
+                Optional.of(modes.boxed()
+                        .flatMap(mode -> always(mode, Logic.not(formulas.get(mode))).stream())
                         .toList());
             case Fires steps
             when mayBeStep ->

@@ -29,7 +29,8 @@ record SafetyDuty(int mode, Subject subject) {
         BitSet home(StationLine line, List<Integer> modes);
     }
 
-    record Always(LineCondition condition) implements Subject {
+    /** @param home some of the stations that it reads */
+    record Always(LineCondition condition, BitSet home) implements Subject {
         @Override
         public Reads reads() {
             return new Reads(List.of(condition), List.of());
@@ -37,7 +38,7 @@ record SafetyDuty(int mode, Subject subject) {
 
         @Override
         public BitSet home(StationLine line, List<Integer> modes) {
-            return condition.readStations();
+            return home;
         }
     }
 

@@ -40,7 +40,7 @@ final class SafetyProofs {
     private final SetMultimap<Question, SafetyDuty> needs = LinkedHashMultimap.create();
     private final SetMultimap<SafetyDuty, Question> neededBy = LinkedHashMultimap.create();
     /** That a switch never opens, for each one into a mode that no run has entered. */
-    private final Map<LineSwitch, SafetyDuty> closings = new HashMap<>();
+    private final Map<LineSwitch, List<SafetyDuty>> closings = new HashMap<>();
     /** For the stations whose arcs do not show that they are bounded. */
     private final List<SafetyDuty> bounds = new ArrayList<>();
     /** Those for which a real run has been sought that breaks them. */
@@ -64,10 +64,10 @@ final class SafetyProofs {
         IntStream.range(0, line.modes().size()).forEach(this::addBounds);
         for (LineSwitch change : line.switches()) {
             if (!board.isEntered(change.target())) {
-                SafetyDuty closed = duties.always(
+                List<SafetyDuty> closed = duties.always(
                         change.source(), new Formula.Not(change.declared().guard()));
                 closings.put(change, closed);
-                neededBy.put(closed, new Question.NeverEntered(change.target()));
+                closed.forEach(duty -> neededBy.put(duty, new Question.NeverEntered(change.target())));
             }
         }
     }
@@ -107,12 +107,33 @@ final class SafetyProofs {
                         .forEach((named, duties) -> climb(cluster, cluster.rungs.slices(named, effort), duties));
             }
             if (cluster.lemmas.equals(before)) {
+                byEachStation(wanted)
+                        .forEach((station, duties) -> climb(cluster, cluster.rungs.slices(station, effort), duties));
+            }
+            if (cluster.lemmas.equals(before)) {
                 climb(cluster, cluster.rungs.commonLines(effort), wanted);
             }
             if (cluster.lemmas.equals(before)) {
                 byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.lines(home, effort), duties));
             }
         }
+    }
+
+    /** Any of the stations of a wide clause may be the one that keeps it. A mere warning is not worth the search for that. */
+    private Map<BitSet, List<SafetyDuty>> byEachStation(List<SafetyDuty> duties) {
+        Map<BitSet, List<SafetyDuty>> byStation = new LinkedHashMap<>();
+        for (SafetyDuty duty : duties) {
+            if (duty.subject() instanceof SafetyDuty.Always clause && isOpen(duty) && isWanted(duty, Effort.LINE)) {
+                BitSet read = clause.condition().readStations();
+                if (read.cardinality() > Clauses.FEW_STATIONS) {
+                    read.stream()
+                            .forEach(station -> byStation
+                                    .computeIfAbsent(StationGraph.only(station), _ -> new ArrayList<>())
+                                    .add(duty));
+                }
+            }
+        }
+        return byStation;
     }
 
     /** An invariant that is not judged is still a lemma. */
@@ -217,7 +238,8 @@ final class SafetyProofs {
     void postUnenteredModes() {
         BitSet mayBeEntered = new BitSet();
         Traverser.<Integer>forGraph(mode -> line.switchesFrom(mode).stream()
-                        .filter(change -> !closings.containsKey(change) || !proved.containsKey(closings.get(change)))
+                        .filter(change -> !closings.containsKey(change)
+                                || !proved.keySet().containsAll(closings.get(change)))
                         .map(LineSwitch::target)
                         .toList())
                 .breadthFirst(line.model().initial())

@@ -47,7 +47,6 @@ class OpenVerdictsTest {
     }
 
     @Test
-    @KnownIssue(because = "a conjunction is not proved part by part", failsWith = OPEN)
     void anInvariantOverAllStationsIsProved() {
         String line = "configuration Shop { " + robots(14) + "invariant apart%s not (robot[k].out and robot[k].back) }";
 
@@ -55,7 +54,6 @@ class OpenVerdictsTest {
     }
 
     @Test
-    @KnownIssue(because = "the proof has every station that the switch's guard reads", failsWith = OPEN)
     void aChangeoverThatWaitsForSeparateStationsLosesNothing() {
         String line = """
                 constant SLOWER = 0
@@ -68,7 +66,6 @@ class OpenVerdictsTest {
     }
 
     @Test
-    @KnownIssue(because = "the proof has every station that the switch restarts", failsWith = OPEN)
     void aChangeoverThatWaitsForARowToBeEmptyLosesNothing() {
         String line = "initial Red\nconfiguration Red { " + ROW + "instance unloader : Unloader\n"
                 + feeds(LAST, "unloader")

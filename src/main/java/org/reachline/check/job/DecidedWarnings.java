@@ -185,14 +185,20 @@ final class DecidedWarnings {
         configurations()
                 .forEach(index -> board.fired(index).stream()
                         .forEach(one -> fired.add(declared.get(index).get(one))));
-        boolean anyOpen = configurations()
-                .filter(index -> !board.isNeverEntered(index))
-                .anyMatch(index -> {
-                    BitSet never = board.neverFiring(index);
-                    return IntStream.range(0, nets.get(index).transitions().size())
-                            .anyMatch(one -> !never.get(one)
-                                    && !fired.contains(declared.get(index).get(one)));
-                });
+        // Only a transition that some configuration judges can be warned of. Any other that has it may still fire it.
+        Set<DeclaredTransition> judged = new HashSet<>();
+        Set<DeclaredTransition> mayFire = new HashSet<>();
+        configurations().filter(index -> !board.isNeverEntered(index)).forEach(index -> {
+            if (!questions.allows(Allowance.NEVER_FIRES, index)) {
+                judged.addAll(declared.get(index));
+            }
+            BitSet never = board.neverFiring(index);
+            IntStream.range(0, declared.get(index).size())
+                    .filter(one -> !never.get(one))
+                    .forEach(one -> mayFire.add(declared.get(index).get(one)));
+        });
+        boolean anyOpen = Sets.difference(Sets.intersection(judged, mayFire), fired).stream()
+                .anyMatch(transition -> !questions.parsed().findingRules().allowsNeverFiring(transition));
         if (anyOpen || !board.trustsDeciders()) {
             doubtEverywhere(Allowance.NEVER_FIRES);
         }

@@ -9,7 +9,6 @@ import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Resources;
 import org.reachline.model.language.ModelReader;
 import org.reachline.proof.Ladder;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.walk.WalkDecider;
 
@@ -29,9 +28,6 @@ class AllowedIdleTransitionTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "each transition that no walk has fired is in doubt, even if it need not fire",
-            failsWith = OPEN)
     void aWatchdogThatMayNeverTripLeavesNoWarningOpen() {
         assertThat(unjudgedWith("")).as("without the watchdog").doesNotContain("never_fires");
 

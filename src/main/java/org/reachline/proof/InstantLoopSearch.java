@@ -41,6 +41,16 @@ final class InstantLoopSearch {
                         && rulesOutOn(rung, cluster, station, suspects, followed));
     }
 
+    /** Keeps the spontaneous ones. Each step has one, so endless steps in one instant repeat one of them, and no other needs clearing. */
+    static Fires starting(Fires suspects, StationLine line) {
+        return new Fires(IntStream.range(0, line.modes().size())
+                .mapToObj(mode -> suspects.transitions().get(mode).stream()
+                        .filter(index ->
+                                line.mode(mode).net().transitions().get(index).spontaneous())
+                        .toList())
+                .toList());
+    }
+
     /** Returns the stations that those switches read which start a station or take it away. */
     private static BitSet readBySwitchesOf(int station, ModeCluster cluster, Predicate<LineSwitch> followed) {
         StationLine line = cluster.line;
@@ -57,7 +67,7 @@ final class InstantLoopSearch {
 
     private static boolean rulesOutOn(
             Rung rung, ModeCluster cluster, int station, Fires suspects, Predicate<LineSwitch> followed) {
-        Fires own = Boundary.partOf(suspects, cluster.line, owner -> owner == station);
+        Fires own = Boundary.partOf(starting(suspects, cluster.line), cluster.line, owner -> owner == station);
         Fires others = allBut(suspects, cluster);
         Fires barred = Boundary.partOf(others, cluster.line, cluster.graph.withDriversOf(rung.stations())::get);
         CoverBuilder builder = cluster.newCover(rung, new Reads(List.of(), List.of(barred)));

@@ -32,7 +32,18 @@ final class Rungs {
 
     /** The first has just the question's own stations. Several large ones are too many to have exactly. */
     List<Rung> slices(BitSet own, Effort effort) {
-        return slices(both(own, graph.composite).cardinality() > 1 ? without(own, graph.composite) : own, own, effort);
+        return slices(exactOf(own), own, effort);
+    }
+
+    private BitSet exactOf(BitSet own) {
+        return both(own, graph.composite).cardinality() > 1 ? without(own, graph.composite) : own;
+    }
+
+    /** Returns the rungs of one slice, which has a question's own stations. */
+    List<Rung> onSlice(BitSet own, BitSet slice, Effort effort) {
+        Set<Rung> rungs = new LinkedHashSet<>();
+        addSlice(union(exactOf(own), graph.counting), slice, own, effort, rungs);
+        return List.copyOf(rungs);
     }
 
     /** In the later passes, a slice comes first with interfaces for its buffers, then with the exact copies of its station, and at last without any interface. */

@@ -2,6 +2,8 @@ package org.reachline.proof;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -130,6 +132,15 @@ final class StationGraph {
                 .max(Map.Entry.comparingByKey())
                 .ifPresent(closest -> closest.getValue().forEach(more::set));
         return more;
+    }
+
+    /** Adds the one of some candidates that has the most links with some stations. Names decide a tie, so that the order of declarations does not. */
+    BitSet withClosestOf(BitSet candidates, BitSet some) {
+        int closest = Collections.min(
+                candidates.stream().boxed().toList(),
+                Comparator.<Integer>comparingInt(station -> -linksOf(station, some))
+                        .thenComparing(station -> all.get(station).instances().getFirst()));
+        return union(some, only(closest));
     }
 
     private int linksOf(int station, BitSet others) {

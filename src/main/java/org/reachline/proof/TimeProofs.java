@@ -66,7 +66,7 @@ final class TimeProofs {
     boolean rulesOutInstantLoops(
             ModeCluster cluster, List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
         return suspects(cluster, modes, followed, rare)
-                .filter(suspects -> new Reads(List.of(), List.of(suspects))
+                .filter(suspects -> new Reads(List.of(), List.of(InstantLoopSearch.starting(suspects, line)))
                         .stations(line, modes).stream()
                                 .allMatch(station -> InstantLoopSearch.rulesOut(cluster, station, suspects, followed)))
                 .isPresent();

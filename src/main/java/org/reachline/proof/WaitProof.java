@@ -1,9 +1,14 @@
 package org.reachline.proof;
 
-import static org.reachline.proof.cover.CoverQuery.NONE;
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.naturalOrder;
+import static java.util.Comparator.nullsLast;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Functions;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,9 +29,7 @@ import org.reachline.proof.cover.WaitQuery;
 import org.reachline.proof.cover.WaitSides;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
-import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.LineSwitch;
-import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
 
 /**
@@ -44,12 +46,9 @@ final class WaitProof {
     private final ModeCluster cluster;
     private final StationLine line;
     private final WaitFamily family;
-    private final WaitFamily.Side trigger;
-    private final WaitFamily.Side response;
+    private final Waits waits;
     /** Those of the family that are judged in the cluster. */
     private final List<Integer> properties;
-
-    private final Reads reads;
 
     /** The properties whose waits are proved to end in time, each with its bound if it has one. */
     private final Map<Integer, Ruling.Passed> ending = new HashMap<>();
@@ -60,17 +59,23 @@ final class WaitProof {
 
     /** A wait of the whole graph may pass through all modes, so its cluster has them all. */
     WaitProof(Board board, ModeCluster cluster, WaitFamily family) {
+        this(
+                board,
+                cluster,
+                Waits.of(cluster, family),
+                family.properties().stream()
+                        .filter(index -> cluster.modes.stream()
+                                .anyMatch(board.questions().claim(index).scope()::judges))
+                        .toList());
+    }
+
+    private WaitProof(Board board, ModeCluster cluster, Waits waits, List<Integer> properties) {
         this.board = board;
         this.cluster = cluster;
-        this.family = family;
+        this.waits = waits;
+        this.properties = properties;
         line = cluster.line;
-        trigger = family.trigger();
-        response = family.response();
-        properties = family.properties().stream()
-                .filter(index -> cluster.modes.stream().anyMatch(claimOf(index).scope()::judges))
-                .toList();
-        reads = ClaimForms.readsOf(
-                List.of(trigger.states(), trigger.steps(), response.states(), response.steps()), line, cluster.modes);
+        family = waits.family;
     }
 
     void prove(Effort effort, TimeProofs time) {
@@ -82,28 +87,93 @@ final class WaitProof {
                         family.fairness().rare())) {
             return;
         }
-        BitSet own = reads.stations(line, cluster.modes);
         List<Rung> rungs = Stream.concat(
-                        cluster.rungs.slices(own, cluster.onSlices(effort)).stream(),
-                        cluster.rungs.lines(own, effort).stream())
+                        slices(effort).stream(), cluster.rungs.lines(waits.stations(), effort).stream())
                 .toList();
+        Runnable onRungs = () -> climb(rungs, effort, time, this::post);
+        Runnable piecewise = () -> {
+            provePartByPart(effort, time);
+            growSlice(effort);
+            post();
+        };
+        // A line that fits the first budget answers for less than the pieces would.
+        List<Runnable> order = switch (effort) {
+            case SLICES -> List.of(onRungs);
+            case LINE -> List.of(onRungs, piecewise);
+            case LEMMAS, LARGE_LINE, ALL -> List.of(piecewise, onRungs);
+        };
+        order.forEach(Runnable::run);
+    }
+
+    private List<Rung> slices(Effort effort) {
+        return cluster.rungs.slices(waits.stations(), cluster.onSlices(effort));
+    }
+
+    private void climb(List<Rung> rungs, Effort effort, TimeProofs time, Runnable afterEach) {
         // A wait that needs an operator has no bound, and it costs much to find that out on a whole line.
         if (effort != Effort.SLICES && !family.fairness().fair().isEmpty()) {
             rungs.forEach(rung -> proveEnding(rung, effort, time));
+            afterEach.run();
         }
         for (Rung rung : rungs) {
-            int zones = Math.max(ZONES_INSIDE, MORE_ZONES * rung.mostZones());
             if (beginsWithHulls(rung)) {
                 bound(rung, 1, false);
             }
-            bound(rung, zones, false);
-            bound(rung, zones, true);
+            bound(rung, zonesInside(rung), false);
+            bound(rung, zonesInside(rung), true);
             // The later rungs keep many zones outside the waits too, which a large line cannot afford.
             if (effort == Effort.ALL && rung.mostZones() == 1 && cluster.isWholeLine(rung)) {
-                bound(rung, MORE_ZONES * zones, false);
+                bound(rung, MORE_ZONES * zonesInside(rung), false);
             }
+            afterEach.run();
         }
         rungs.forEach(rung -> proveEnding(rung, effort, time));
+        afterEach.run();
+    }
+
+    private static int zonesInside(Rung rung) {
+        return Math.max(ZONES_INSIDE, MORE_ZONES * rung.mostZones());
+    }
+
+    /** Proves the waits of each part of the trigger on slices of their own. A property needs all parts. */
+    private void provePartByPart(Effort effort, TimeProofs time) {
+        List<Waits> parts = waits.parts();
+        List<Integer> left = open(_ -> parts.size() > 1);
+        List<WaitProof> proofs = new ArrayList<>();
+        while (!left.isEmpty() && proofs.size() < parts.size()) {
+            WaitProof part = new WaitProof(board, cluster, parts.get(proofs.size()), left);
+            part.growSlice(effort);
+            part.climb(part.slices(effort), effort, time, () -> {});
+            proofs.add(part);
+            left = part.open(index -> !part.lacksEnd(index) && !part.lacksShortest(index));
+        }
+        for (int index : left) {
+            List<Ruling.Passed> ends = proofs.stream()
+                    .map(part -> requireNonNull(part.ending.get(index)))
+                    .toList();
+            // A part whose waits are only proved to end leaves the whole without a bound.
+            ending.put(index, Collections.max(ends, comparing(Ruling.Passed::atMost, nullsLast(naturalOrder()))));
+            proofs.stream()
+                    .flatMap(part -> Stream.ofNullable(part.shortest.get(index)))
+                    .min(naturalOrder())
+                    .ifPresent(least -> shortest.put(index, least));
+        }
+    }
+
+    /** Adds one station after another to a slice: each time one that is waited for where a wait has lasted too long. */
+    private void growSlice(Effort effort) {
+        BitSet own = waits.stations();
+        for (BitSet slice = own; !slice.equals(cluster.graph.stations); ) {
+            BitSet awaited = new BitSet();
+            cluster.rungs
+                    .onSlice(own, slice, cluster.onSlices(effort))
+                    .forEach(rung -> bound(rung, zonesInside(rung), false)
+                            .ifPresent(late -> awaited.or(late.awaitedStations())));
+            if (awaited.isEmpty()) {
+                return;
+            }
+            slice = cluster.graph.withClosestOf(awaited, slice);
+        }
     }
 
     /** On a large line, one hull within the wait costs a third, for a looser bound. */
@@ -121,29 +191,35 @@ final class WaitProof {
                 .toList();
     }
 
-    /** Each round settles some of the properties, by a proof or by a real run that breaks it. */
-    private void bound(Rung rung, int zonesInside, boolean lower) {
+    /** Each round settles some of the properties, by a proof or by a real run that breaks it. Returns where the last proof has failed. */
+    private Optional<LateMarking> bound(Rung rung, int zonesInside, boolean lower) {
         IntPredicate lacks = lower ? this::lacksShortest : this::lacksEnd;
         // If the zones of one wait are too many, the hulls of another may still fit.
         Rung charged = beginsWithHulls(rung) && zonesInside > 1 ? rung.withZones(zonesInside) : rung;
         List<Integer> left = open(lacks);
+        Optional<LateMarking> late = Optional.empty();
         for (int before = -1; !left.isEmpty() && left.size() != before && cluster.mayFit(WaitQuery.class, charged); ) {
             before = left.size();
             List<Integer> judged = left;
             Function<CoverBuilder, WaitQuery> query = builder -> new WaitQuery(
                     sidesIn(builder, judged), lower, loosestLimit(judged, lower), rung.mostZones(), zonesInside);
-            CoverBuilder builder = cluster.newCover(rung, reads);
+            CoverBuilder builder = cluster.newCover(rung, waits.reads);
             WaitQuery posed = query.apply(builder);
-            cluster.ask(builder.build(), posed, charged).ifPresent(bound -> {
+            Cover cover = builder.build();
+            Optional<WaitQuery.TimeBound> answer = cluster.ask(cover, posed, charged);
+            answer.ifPresent(bound -> {
                 if (bound.proved()) {
                     judged.forEach(index -> note(index, bound.time(), lower, rung));
-                    post();
                 } else if (zonesInside > 1 && cluster.canGuideRuns(rung) && sought.add(List.of(judged, lower))) {
-                    cluster.refuter.seek(cluster, rung, reads, other -> Functions.constant(query.apply(other))::apply);
+                    cluster.refuter.seek(
+                            cluster, rung, waits.reads, other -> Functions.constant(query.apply(other))::apply);
                 }
             });
+            late = answer.filter(bound -> !bound.proved())
+                    .map(bound -> new LateMarking(cluster, rung, builder, cover, bound));
             left = open(lacks);
         }
+        return late;
     }
 
     private long loosestLimit(List<Integer> judged, boolean lower) {
@@ -179,11 +255,11 @@ final class WaitProof {
         if (left.isEmpty() || !cluster.mayFit(PathQuery.class, rung)) {
             return;
         }
-        CoverBuilder builder = cluster.newCover(rung, FairLines.addTo(reads, family.fairness()));
+        CoverBuilder builder = cluster.newCover(rung, FairLines.addTo(waits.reads, family.fairness()));
         PathFormula.FairSignals lines = FairLines.signalsIn(builder, family.fairness());
         if (effort.hasLemmas() && !cluster.isWholeLine(rung)) {
             lines = cluster.progressProofs(pathsOfWaits(), time)
-                    .provedFor(reads.stations(line, cluster.modes), effort)
+                    .provedFor(waits.stations(), effort)
                     .withLemmas(lines, builder, rung);
         }
         PathFormula formula = new PathFormula.WaitsEnd(sidesIn(builder, left), lines);
@@ -199,7 +275,6 @@ final class WaitProof {
                 ending.put(index, new Ruling.Passed(rung.words()));
             }
         }
-        post();
     }
 
     private ProgressProofs.AllPaths pathsOfWaits() {
@@ -227,30 +302,8 @@ final class WaitProof {
 
     /** Waits begin only where some of the properties are judged. */
     private WaitSides sidesIn(CoverBuilder builder, List<Integer> judged) {
-        IntPredicate judges =
-                mode -> judged.stream().anyMatch(index -> claimOf(index).scope().judges(mode));
-        if (!family.isLocal()) {
-            builder.have(CoverBuilder.Switches.ALL);
-        }
-        IntFunction<LineCondition> begins = mode -> judges.test(mode) && !family.beginsWithStep()
-                ? stateOf(trigger, mode)
-                : LineCondition.constant(judges.test(mode));
-        return new WaitSides(
-                builder.fact(begins, true),
-                family.beginsWithStep() ? builder.signal(trigger.steps()).orElseThrow() : NONE,
-                builder.fact(mode -> stateOf(response, mode), false),
-                builder.fact(mode -> stateOf(response, mode), true),
-                builder.signal(response.steps()).orElseThrow(),
-                builder.fact(mode -> LineCondition.constant(isCycle(mode)), true),
-                builder.mark(family::carries));
-    }
-
-    private LineCondition stateOf(WaitFamily.Side side, int mode) {
-        return line.condition(mode, side.states().formulas().get(mode));
-    }
-
-    private boolean isCycle(int mode) {
-        return Set.copyOf(trigger.steps().transitions().get(mode))
-                .equals(Set.copyOf(response.steps().transitions().get(mode)));
+        return waits.sidesIn(
+                builder,
+                mode -> judged.stream().anyMatch(index -> claimOf(index).scope().judges(mode)));
     }
 }

@@ -129,7 +129,6 @@ class OpenVerdictsTest {
     }
 
     @Test
-    @KnownIssue(because = "a store with only forced steps is suspected of a loop in no time", failsWith = OPEN)
     void aPassiveStoreKeepsNoWaitFromItsProof() {
         String line = """
                 module Skids { input event lend, back  output condition some = stock  place stock = 4, lent
@@ -189,7 +188,6 @@ class OpenVerdictsTest {
     }
 
     @Test
-    @KnownIssue(because = "the proof has every station that the trigger reads", failsWith = OPEN)
     void aWaitThatBeginsAtAnyOfManyStationsIsBounded() {
         String lift = "transition lower : rising[600, 1200] -> down";
         String answer = " leads to lift.enter within 1900\n";
@@ -206,7 +204,6 @@ class OpenVerdictsTest {
     }
 
     @Test
-    @KnownIssue(because = "a slice grows to all sides at once", failsWith = OPEN)
     void aWaitAtAMergeIsBoundedByTheStationsBehindIt() {
         String lift = """
                 input event fetched  output condition painted = up  place up

@@ -3,6 +3,8 @@ package org.reachline.proof.cover;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import com.google.common.primitives.Ints;
+import java.util.List;
 
 /**
  * Asks for a bound on the times of a {@code leads to}. The observer's clock runs from the oldest open wait's start for the longest time,
@@ -19,8 +21,12 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
     private static final int CLOSED = 0;
     private static final int OPEN = 1;
 
-    /** The time means nothing unless it is proved. A lower bound of {@link Long#MAX_VALUE} says that no response comes. */
-    public record TimeBound(boolean proved, long time) {}
+    /** The time means nothing unless it is proved. A lower bound of {@link Long#MAX_VALUE} says that no response comes.
+     *
+     * @param lateMode the mode of a marking in which a wait has passed an upper limit, or {@link CoverQuery#NONE}
+     * @param lateTokens that marking
+     */
+    public record TimeBound(boolean proved, long time, int lateMode, List<Integer> lateTokens) {}
 
     @Override
     public Class<TimeBound> answerType() {
@@ -32,7 +38,11 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
         CoverGraph graph = search.newSortedGraph(horizon(), sides.fixed());
         Watch watch = shortest ? new ShortestWatch(this, graph) : new LongestWatch(this, graph);
         search.run(graph, watch);
-        return new TimeBound(watch.isProved(), watch.time);
+        if (watch.late == NONE) {
+            return new TimeBound(watch.isProved(), watch.time, NONE, List.of());
+        }
+        CoverRun.Visit late = graph.visit(watch.late);
+        return new TimeBound(false, watch.time, late.mode(), Ints.asList(late.tokens()));
     }
 
     @Override
@@ -54,6 +64,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
         final WaitSides sides;
         final CoverGraph graph;
         long time;
+        int late = NONE;
 
         Watch(WaitQuery query, CoverGraph graph) {
             this.query = query;
@@ -114,6 +125,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
         public void reached(int tag, int marking, int[] moments, int rows) {
             if (tag == OPEN) {
                 time = Math.max(time, OpenZones.highest(moments, rows, rows - 1));
+                late = late == NONE && hasSeenEnough() ? marking : late;
                 OpenZones.dropLowerBounds(moments, rows, rows - 1);
             }
         }

@@ -20,7 +20,7 @@ import org.reachline.proof.cover.CoverQuery;
  */
 final class CoverKeys {
     /** Raise the version when a search may give another answer for the same cover and query. */
-    private static final String KIND = "cover 3\n";
+    private static final String KIND = "cover 4\n";
 
     private static final int RECORDS_PER_POLL = 1 << 12;
 

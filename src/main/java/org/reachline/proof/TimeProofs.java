@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
-import org.reachline.model.Configuration;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.proof.line.LineSwitch;
@@ -19,16 +18,19 @@ import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
 import org.reachline.semantics.warning.TimeLockProof;
 
-/** Proves from the nets' structure that time goes on. That holds only among finitely many states, so it waits for the bounds. Thread-safe. */
+/** Proves from the nets' structure that time goes on. Each place that is proved to be bounded helps it. Thread-safe. */
 final class TimeProofs {
     static final String BY_STRUCTURE = "the structure of the nets";
 
     private final Board board;
     private final StationLine line;
-    private final Map<Integer, Boolean> lockFree = new ConcurrentHashMap<>();
+    private final Set<Integer> lockFree = ConcurrentHashMap.newKeySet();
+
+    /** For each mode in which the proof has failed, the places that were not known to be bounded then. */
+    private final Map<Integer, BitSet> failedWith = new ConcurrentHashMap<>();
 
     /** @param followed the positions of some switches among all that leave the modes */
-    private record Paths(StationLine line, List<Integer> modes, BitSet followed, List<Fires> rare) {}
+    private record Paths(StationLine line, List<Integer> modes, BitSet followed, List<Fires> rare, BitSet growing) {}
 
     TimeProofs(Board board, StationLine line) {
         this.board = board;
@@ -41,7 +43,7 @@ final class TimeProofs {
         for (int mode : cluster.modes) {
             Interruption.poll();
             if (noLoops || !hasTimers(mode) || structureRulesOutInstantLoops(cluster, List.of(mode), _ -> false)) {
-                lockFree.put(mode, true);
+                lockFree.add(mode);
                 board.pass(new Question.NoZeroTimeCycle(mode), new Ruling.Passed(BY_STRUCTURE));
             }
             if (!hasTimers(mode) || timeDiverges(mode)) {
@@ -52,11 +54,18 @@ final class TimeProofs {
 
     /** Whether time passes beyond all bounds in each run of a mode's steps that fires only what is due. */
     boolean timeDiverges(int mode) {
-        Configuration net = line.mode(mode).net();
-        return hasTimers(mode)
-                && isBounded(mode)
-                && lockFree.computeIfAbsent(
-                        mode, _ -> TimeLockProof.succeeds(net, line.model().rules(), List.of()));
+        if (!hasTimers(mode)) {
+            return false;
+        }
+        BitSet growing = growingIn(mode);
+        if (!lockFree.contains(mode) && !growing.equals(failedWith.get(mode))) {
+            if (TimeLockProof.succeeds(line.mode(mode).net(), line.model().rules(), List.of(), growing)) {
+                lockFree.add(mode);
+            } else {
+                failedWith.put(mode, growing);
+            }
+        }
+        return lockFree.contains(mode);
     }
 
     /**
@@ -81,9 +90,9 @@ final class TimeProofs {
 
     private Optional<Fires> suspects(
             ModeCluster cluster, List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
-        if (!modes.stream().allMatch(this::isBounded)) {
-            return Optional.empty();
-        }
+        BitSet growing = new BitSet();
+        modes.forEach(mode -> growingIn(mode).stream()
+                .forEach(place -> growing.set(line.mode(mode).linePlaces()[place])));
         Set<Integer> among = Set.copyOf(modes);
         List<LineSwitch> leaving =
                 modes.stream().flatMap(mode -> line.switchesFrom(mode).stream()).toList();
@@ -92,10 +101,10 @@ final class TimeProofs {
             switches.set(index, among.contains(leaving.get(index).target()) && followed.test(leaving.get(index)));
         }
         return cluster.runs.kept.get(
-                new Paths(line, modes, switches, rare),
+                new Paths(line, modes, switches, rare, growing),
                 () -> new ZenoProof(line, rare)
                         .suspects(
-                                modes, switches.stream().mapToObj(leaving::get).toList()),
+                                modes, switches.stream().mapToObj(leaving::get).toList(), growing),
                 found -> List.of(rare, found.stream().toList()));
     }
 
@@ -104,10 +113,13 @@ final class TimeProofs {
     }
 
     boolean isBounded(ModeCluster cluster) {
-        return cluster.modes.stream().allMatch(this::isBounded);
+        return cluster.modes.stream().allMatch(mode -> growingIn(mode).isEmpty());
     }
 
-    private boolean isBounded(int mode) {
-        return board.bounded(mode).cardinality() == line.mode(mode).linePlaces().length;
+    /** Returns the places of a mode's net that are not proved to be bounded. */
+    private BitSet growingIn(int mode) {
+        BitSet growing = board.bounded(mode);
+        growing.flip(0, line.mode(mode).linePlaces().length);
+        return growing;
     }
 }

@@ -116,11 +116,12 @@ final class UnitedNet {
     }
 
     /**
-     * Returns those of some members that may be on a cycle of markings on which no others fire.
+     * Returns those of some members that may fire infinitely often while no others do.
      *
      * @param unknown places that switches may fill and empty at any time
+     * @param growing places that are not known to be bounded
      */
-    BitSet recurring(BitSet candidates, BitSet unknown) {
+    BitSet recurring(BitSet candidates, BitSet unknown, BitSet growing) {
         // A place whose declared tokens vary gets two, so that it is taken for no part of a machine with one token.
         List<Place> places = IntStream.range(0, mostTokens.length)
                 .mapToObj(place -> new Place(
@@ -133,7 +134,7 @@ final class UnitedNet {
             transitions.add(freeTransition(List.of(), List.of(new Put(place, 1))));
         });
         Configuration net = new Configuration("", places, transitions, List.of(), List.of(), Location.NONE);
-        return TimeLockProof.loopsOf(net, index -> index >= members.size() || candidates.get(index))
+        return TimeLockProof.loopsOf(net, growing, index -> index >= members.size() || candidates.get(index))
                 .get(0, members.size());
     }
 

@@ -26,7 +26,7 @@ import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.StationLine;
 
 /**
- * Rules out from the nets' structure that a path with finitely many states has infinitely many steps in one instant, whatever switches come
+ * Rules out from the nets' structure that a path has infinitely many steps in one instant, whatever switches come
  * between them.
  *
  * <p>Such a path ends up in one strongly connected part of the modes. There it is a path of one {@link UnitedNet}, if no switch that keeps
@@ -45,8 +45,10 @@ final class ZenoProof {
     /**
      * Returns all transitions that such a path through some modes and switches may fire infinitely often. So there is no such path if there are
      * none. It returns nothing if switches that keep nothing may come again and again.
+     *
+     * @param growing the line's places that are not known to be bounded in all those modes
      */
-    Optional<Fires> suspects(List<Integer> modes, List<LineSwitch> switches) {
+    Optional<Fires> suspects(List<Integer> modes, List<LineSwitch> switches, BitSet growing) {
         List<LineSwitch> keeping =
                 switches.stream().filter(LineSwitch::keepsAnything).toList();
         if (mayStartAgainAndAgain(modes, switches, graphOf(modes, keeping))) {
@@ -57,7 +59,7 @@ final class ZenoProof {
         List<List<Integer>> suspects = new ArrayList<>(line.noTransitions().transitions());
         for (Set<Integer> part : StrongParts.of(graphOf(modes, recurring))) {
             UnitedNet net = new UnitedNet(line, part, rare);
-            BitSet own = suspectsWithin(part, net, leaving(part, bySource));
+            BitSet own = suspectsWithin(part, net, leaving(part, bySource), growing);
             part.forEach(mode -> suspects.set(mode, net.transitionsOf(own, mode)));
         }
         return Optional.of(new Fires(suspects));
@@ -155,7 +157,7 @@ final class ZenoProof {
         return Graphs.hasCycle(restarts);
     }
 
-    private BitSet suspectsWithin(Set<Integer> part, UnitedNet net, List<LineSwitch> leaving) {
+    private BitSet suspectsWithin(Set<Integer> part, UnitedNet net, List<LineSwitch> leaving, BitSet growing) {
         BitSet restarted = new BitSet();
         for (LineSwitch change : leaving) {
             Interruption.poll();
@@ -170,12 +172,12 @@ final class ZenoProof {
                 .toList();
         BitSet unknown = new BitSet();
         stations.forEach(unknown::or);
-        BitSet recurring = net.recurring(net.undelayed(), unknown);
+        BitSet recurring = net.recurring(net.undelayed(), unknown, growing);
         return recurring.isEmpty()
                         || stations.stream()
                                 .anyMatch(places ->
                                         net.afterStartOf(places, recurring).mayChange(places))
                 ? recurring
-                : net.recurring(recurring, new BitSet());
+                : net.recurring(recurring, new BitSet(), growing);
     }
 }

@@ -6,7 +6,7 @@ import java.util.function.IntPredicate;
 import org.reachline.model.Transition;
 import org.reachline.platform.concurrent.Interruption;
 
-/** What the structure of a net alone says about which of its transitions can fire for ever, among finitely many states. */
+/** What the structure of a net alone says about which of its transitions can fire for ever. All places are taken to be bounded, unless they are named as growing. */
 public final class Repetition {
     /** Stopping early leaves more transitions in doubt, which is safe. */
     private static final int MOST_ROUNDS = 64;
@@ -16,8 +16,11 @@ public final class Repetition {
     private final List<Transition> transitions;
     private final BitSet repeatable;
 
-    private Repetition(List<Transition> transitions, BitSet repeatable) {
+    private final BitSet growing;
+
+    private Repetition(List<Transition> transitions, BitSet growing, BitSet repeatable) {
         this.transitions = transitions;
+        this.growing = growing;
         this.repeatable = repeatable;
     }
 
@@ -25,12 +28,16 @@ public final class Repetition {
     public static BitSet among(List<Transition> transitions, IntPredicate candidate) {
         BitSet all = new BitSet();
         all.set(0, transitions.size());
-        return among(transitions, all, candidate, () -> {});
+        return among(transitions, new BitSet(), all, candidate, () -> {});
     }
 
-    /** Likewise, where all the candidates are among some transitions. It tells of each round past the usual few. */
-    static BitSet among(List<Transition> transitions, BitSet some, IntPredicate candidate, Runnable onExtraRound) {
-        Repetition repetition = new Repetition(transitions, new BitSet());
+    /** Likewise, where all the candidates are among some transitions. It tells of each round past the usual few.
+     *
+     * @param growing places that may be filled without end, so that nothing need take their tokens away
+     */
+    static BitSet among(
+            List<Transition> transitions, BitSet growing, BitSet some, IntPredicate candidate, Runnable onExtraRound) {
+        Repetition repetition = new Repetition(transitions, growing, new BitSet());
         some.stream().filter(candidate).forEach(repetition.repeatable::set);
         int rounds = 0;
         while (rounds < MOST_ROUNDS && repetition.dropUnbalanced()) {
@@ -45,7 +52,7 @@ public final class Repetition {
     /** Drops the transitions whose tokens or events the others cannot supply, or whose tokens they cannot take away, and tells whether there were any. */
     private boolean dropUnbalanced() {
         BitSet refilled = new BitSet();
-        BitSet drained = new BitSet();
+        BitSet drained = (BitSet) growing.clone();
         for (int index = repeatable.nextSetBit(0); index >= 0; index = repeatable.nextSetBit(index + 1)) {
             for (Transition.Put put : transitions.get(index).puts()) {
                 refilled.set(put.place());

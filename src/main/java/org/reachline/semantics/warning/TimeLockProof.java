@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.ordering.StrongParts;
 import org.reachline.model.task.Share;
@@ -30,12 +31,15 @@ import org.reachline.model.task.Task;
 import org.reachline.platform.concurrent.Interruption;
 
 /**
- * Proves from its structure that a configuration with finitely many states has no time lock. Use once.
+ * Proves from its structure that a configuration has no time lock. Use once.
  *
  * <p>In a time lock some transition is always due, so steps that start with a due transition can go round a loop in no
  * time. The proof starts with all transitions that could be in such a loop, and drops them until none is left. It
  * goes through cases: the places that the loop does not change have one number of tokens each, and the one token of a state
  * machine stays within one strongly connected part of it. A transition that is in no loop in any case is dropped.
+ *
+ * <p>The loop stands for the transitions that an endless instant fires infinitely often, so its markings need not repeat. Only one rule needs a
+ * bound: that what is put on a place is taken away again. It is not used for the places that may be <i>growing</i>.
  */
 public final class TimeLockProof {
     /** Counted in transitions looked at. */
@@ -46,11 +50,13 @@ public final class TimeLockProof {
 
     private final Configuration net;
     private final List<Transition> transitions;
+    private final BitSet growing;
     private BitSet loop;
     private long work;
 
-    private TimeLockProof(Configuration net, BitSet loop) {
+    private TimeLockProof(Configuration net, BitSet growing, BitSet loop) {
         this.net = net;
+        this.growing = growing;
         this.loop = loop;
         transitions = net.transitions();
     }
@@ -69,14 +75,20 @@ public final class TimeLockProof {
                 .toList();
     }
 
-    /** False if it cannot tell. */
+    /** Takes a configuration with finitely many states. False if it cannot tell. */
     public static boolean succeeds(Configuration net, Rules rules, List<Integer> neverFired) {
+        return succeeds(net, rules, neverFired, new BitSet());
+    }
+
+    /** @param growing the places that are not known to be bounded */
+    public static boolean succeeds(Configuration net, Rules rules, List<Integer> neverFired, BitSet growing) {
         if (Arrays.stream(net.clockStops()).allMatch(stop -> stop == 0)) {
             return true;
         }
         Set<Integer> idle = Set.copyOf(neverFired);
         return loopsOf(
                         net,
+                        growing,
                         index -> !idle.contains(index)
                                 && mayRepeatAtOnce(net.transitions().get(index), rules))
                 .isEmpty();
@@ -84,8 +96,15 @@ public final class TimeLockProof {
 
     /** Returns those of some transitions that may be on a cycle of markings on which no others fire. */
     public static BitSet loopsOf(Configuration net, IntPredicate candidate) {
-        BitSet loop = Repetition.among(net.transitions(), candidate);
-        return loop.isEmpty() ? loop : new TimeLockProof(net, loop).narrow();
+        return loopsOf(net, new BitSet(), candidate);
+    }
+
+    /** Returns those of some transitions that may fire infinitely often while no others do, if all places but some are bounded. */
+    public static BitSet loopsOf(Configuration net, BitSet growing, IntPredicate candidate) {
+        BitSet all = new BitSet();
+        all.set(0, net.transitions().size());
+        BitSet loop = Repetition.among(net.transitions(), growing, all, candidate, () -> {});
+        return loop.isEmpty() ? loop : new TimeLockProof(net, growing, loop).narrow();
     }
 
     /** Firing resets the clocks of its arcs, after which a delay closes it and a window lets it wait. */
@@ -104,6 +123,9 @@ public final class TimeLockProof {
             before = loop.cardinality();
             splitByConstantPlaces();
             splitByMachines(machines);
+            if (before == loop.cardinality()) {
+                dropByOwnGuards();
+            }
             if (before == loop.cardinality()) {
                 splitByGuards();
             }
@@ -130,6 +152,55 @@ public final class TimeLockProof {
                 .forEach((place, numbers) -> split(numbers.stream()
                         .map(tokens -> mayPassWith(Map.of(place, tokens)))
                         .toList()));
+    }
+
+    /**
+     * Drops each transition that cannot repeat while its own guard holds. What that says of constant places then holds throughout the loop. So the
+     * turn of an arbiter, which skips a user only if some other one asks, cannot go round for ever: it stops at that one.
+     */
+    private void dropByOwnGuards() {
+        Set<Integer> constant = constantPlaces().keySet();
+        for (int index = loop.nextSetBit(0); index >= 0; index = loop.nextSetBit(index + 1)) {
+            Interruption.poll();
+            if (!mayRepeatIf(index, transitions.get(index).guard(), List.of(), constant)) {
+                loop.clear(index);
+                split(List.of(_ -> true));
+            }
+        }
+    }
+
+    /** Whether a member may repeat while some conditions hold, and some tests of constant places. Each "or" among them needs one such alternative. */
+    private boolean mayRepeatIf(
+            int member, List<TokenCondition> conditions, List<Transition.Test> known, Set<Integer> constant) {
+        List<Transition.Test> holding = new ArrayList<>(known);
+        List<TokenCondition.Junction> choices = new ArrayList<>();
+        conditions.forEach(condition -> takeApart(condition, holding, choices));
+        holding.removeIf(test -> !constant.contains(test.place()));
+        if (work >= MOST_WORK) {
+            return true;
+        }
+        work += loop.cardinality();
+        Predicate<Transition.Test> mayHold = test -> holding.stream().noneMatch(other -> excludeEachOther(test, other));
+        return repeating(transition -> transition.passesIf(mayHold)).get(member)
+                && choices.stream()
+                        .allMatch(choice -> choice.operands().stream()
+                                .anyMatch(one -> mayRepeatIf(member, List.of(one), holding, constant)));
+    }
+
+    private static void takeApart(
+            TokenCondition condition, List<Transition.Test> tests, List<TokenCondition.Junction> choices) {
+        switch (condition) {
+            case Transition.Test test -> tests.add(test);
+            case TokenCondition.Junction all
+            when all.needsAll() -> all.operands().forEach(one -> takeApart(one, tests, choices));
+            case TokenCondition.Junction choice -> choices.add(choice);
+        }
+    }
+
+    private static boolean excludeEachOther(Transition.Test one, Transition.Test other) {
+        return one.place() == other.place()
+                && one.atLeast() != other.atLeast()
+                && (one.atLeast() ? one.threshold() >= other.threshold() : other.threshold() >= one.threshold());
     }
 
     /** Splits by all constant places of one guard at once. Only that tells {@code a and b} from its negation, as in a timer's start and reset. */
@@ -229,17 +300,19 @@ public final class TimeLockProof {
         if (work < MOST_WORK) {
             BitSet kept = new BitSet();
             for (Predicate<Transition> fits : cases) {
-                kept.or(
-                        work >= MOST_WORK
-                                ? loop
-                                : Repetition.among(
-                                        transitions,
-                                        loop,
-                                        index -> fits.test(transitions.get(index)),
-                                        () -> work += loop.cardinality()));
+                kept.or(work >= MOST_WORK ? loop : repeating(fits));
             }
             loop = kept;
         }
+    }
+
+    private BitSet repeating(Predicate<Transition> fits) {
+        return Repetition.among(
+                transitions,
+                growing,
+                loop,
+                index -> fits.test(transitions.get(index)),
+                () -> work += loop.cardinality());
     }
 
     private static boolean keepsTokens(Transition transition) {

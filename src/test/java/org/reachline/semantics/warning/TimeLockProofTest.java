@@ -32,4 +32,30 @@ class TimeLockProofTest {
         assertThat(TimeLockProof.succeeds(model.configurations().getFirst(), model.rules(), List.of()))
                 .isEqualTo(proved);
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            not (a[k] and b[k]) and any j in All : (a[j] and b[j]);  true
+            (any j in All : (a[j] or b[j])) and not (a[k] or b[k]);  true
+            a[k] < 2 and any j in All : a[j] >= 2;                   true
+            a[k] < 2 and any j in All : a[j] >= 3;                   true
+            a[k] < 3 and any j in All : a[j] >= 2;                   false
+            not (a[k] and b[k]) and any j in All : a[j];             false
+            not a[k] and any j in All : (a[j] or b[j]);              false
+            not a[k] and any j in All : b[j];                        false
+            not turn[k mod 20 + 1] and any j in All : turn[j];       false
+            not a[k] and any j in All : not a[j];                    false
+            """)
+    void aTurnGoesRoundForEverOnlyIfAllUsersCanBeSkippedAtOnce(String skipping, boolean proved) {
+        Model model = ModelReader.read(Models.sources("""
+                type All = 1..20
+                module M { place turn[1] = 1, turn[2..20], a[All], b[All]
+                  for k in All { transition skip[k] : turn[k] -> turn[k mod 20 + 1] when %s
+                    transition ask[k] : b[k][5, inf] -> a[k]  transition rest[k] : a[k][6, inf] -> b[k] } }
+                configuration C { instance m : M }
+                """.formatted(skipping)));
+
+        assertThat(TimeLockProof.succeeds(model.configurations().getFirst(), model.rules(), List.of()))
+                .isEqualTo(proved);
+    }
 }

@@ -47,7 +47,7 @@ final class LongestLayers implements ReachableSets.LongestStays {
     }
 
     @Override
-    public void computeMeeting(int set, long time) {
+    public void computeMeeting(int set, long time, int among) {
         sets.put(set, new TaskSet(task, mode -> lasting(mode, time)));
     }
 

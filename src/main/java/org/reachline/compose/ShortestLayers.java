@@ -47,7 +47,7 @@ final class ShortestLayers implements ReachableSets.Stays {
     }
 
     @Override
-    public void computeMeeting(int set, long time) {
+    public void computeMeeting(int set, long time, int among) {
         while (!complete && layers.size() <= time) {
             TaskSet sooner = layers.getLast();
             TaskSet layer = new TaskSet(task, sooner::in);

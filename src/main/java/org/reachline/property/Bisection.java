@@ -20,7 +20,7 @@ public final class Bisection {
         return reached;
     }
 
-    /** Does the same in two tests if one of some guesses is right, and otherwise halves what those leave. */
+    /** Does the same in two tests if one of some guesses is right, and otherwise searches what those leave. */
     static long largest(long first, long most, LongPredicate passes, Iterable<Long> guesses) {
         long low = first;
         long high = most;
@@ -32,6 +32,9 @@ public final class Bisection {
                     high = probe - 1;
                 }
             }
+        }
+        if (high == most) {
+            return largest(low, most, passes);
         }
         while (low < high) {
             long middle = high - (high - low) / 2;

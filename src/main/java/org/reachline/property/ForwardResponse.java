@@ -97,7 +97,7 @@ record ForwardResponse(
                     false,
                     waiting,
                     WaitMoves.of(formulas.model, claim).moves());
-            trigger.show(times.meeting(time, formulas.algebra), trace);
+            trigger.show(times.meeting(time, trigger, formulas.algebra), trace);
             times.show(time, trace);
         }
     }

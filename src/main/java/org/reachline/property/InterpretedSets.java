@@ -214,7 +214,7 @@ public final class InterpretedSets implements ReachableSets {
         }
 
         @Override
-        public void computeMeeting(int set, long time) {
+        public void computeMeeting(int set, long time, int among) {
             sets.put(set, where(state -> longest ? stays[state] >= time : stays[state] <= time));
         }
 

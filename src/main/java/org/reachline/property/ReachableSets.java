@@ -74,9 +74,9 @@ public interface ReachableSets {
 
         /**
          * Makes a new set of the states whose longest stay is at least a positive time, or whose shortest stay is at most a time
-         * below {@link #LONGEST_STAY}.
+         * below {@link #LONGEST_STAY}. It may lack those that are not in {@code among}.
          */
-        void computeMeeting(int set, long time);
+        void computeMeeting(int set, long time, int among);
 
         /** Returns the stay from each of some reachable states. */
         long[] from(List<State> states);

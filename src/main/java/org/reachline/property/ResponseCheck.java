@@ -1,5 +1,7 @@
 package org.reachline.property;
 
+import com.google.common.collect.Iterables;
+import java.util.List;
 import static org.reachline.property.ReachableSets.LONGEST_STAY;
 import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
 
@@ -36,10 +38,11 @@ final class ResponseCheck implements AutoCloseable {
     private final boolean anyMayAvoid;
     private final boolean anyUnbounded;
 
-    /** The longest times of the last few claims. Most configurations share theirs with others, and each test of a time reads all markings. */
-    private final Queue<Long> recentTimes = EvictingQueue.create(8);
+    /** What the searches for the times of the last few claims have found. Most configurations share theirs with others. */
+    private final Queue<Long> recentLongest = EvictingQueue.create(8);
 
-    private @Nullable Long longestOfAll;
+    private final Queue<Long> recentBelowShortest = EvictingQueue.create(8);
+
     private @Nullable WaitTimes latest;
     private @Nullable WaitTimes earliest;
 
@@ -150,7 +153,7 @@ final class ResponseCheck implements AutoCloseable {
 
     private void show(Trigger trigger, WaitTimes times, long time, TraceBuilder trace) {
         try (SetAlgebra scratch = algebra.scratch()) {
-            trigger.show(times.meeting(time, scratch), trace);
+            trigger.show(times.meeting(time, trigger, scratch), trace);
         }
         times.show(time, trace);
     }
@@ -164,15 +167,20 @@ final class ResponseCheck implements AutoCloseable {
         if (!(shared.trigger() instanceof StateFormula.Fires)) {
             return stays.longest(trigger.sources(avoidance.waiting));
         }
-        if (longestOfAll == null) {
-            longestOfAll = stays.longest(latest().waiting());
-            recentTimes.add(longestOfAll);
+        long most = trigger.longestAtMost(stays, latest().waiting());
+        long highest = Math.min(most, LONGEST_STAY);
+        long time = noted(
+                Bisection.largest(
+                        0, highest, meets(trigger, latest()), Iterables.concat(List.of(highest), recentLongest)),
+                recentLongest);
+        return time == LONGEST_STAY && most == TOO_LONG ? TOO_LONG : time;
+    }
+
+    private static long noted(long time, Queue<Long> recent) {
+        if (!recent.contains(time)) {
+            recent.add(time);
         }
-        long time = Bisection.largest(0, Math.min(longestOfAll, LONGEST_STAY), meets(trigger, latest()), recentTimes);
-        if (!recentTimes.contains(time)) {
-            recentTimes.add(time);
-        }
-        return time == LONGEST_STAY && longestOfAll == TOO_LONG ? TOO_LONG : time;
+        return time;
     }
 
     private long shortestTime(Trigger trigger) {
@@ -184,15 +192,15 @@ final class ResponseCheck implements AutoCloseable {
             return TOO_LONG;
         }
         long time = 1
-                + Bisection.largest(
-                        -1, LONGEST_STAY - 1, meets(trigger, earliest()).negate());
+                + noted(Bisection.largest(
+                        -1, LONGEST_STAY - 1, meets(trigger, earliest()).negate(), recentBelowShortest), recentBelowShortest);
         return time == LONGEST_STAY ? TOO_LONG : time;
     }
 
     private LongPredicate meets(Trigger trigger, WaitTimes times) {
         return time -> {
             try (SetAlgebra scratch = algebra.scratch()) {
-                return !scratch.isEmpty(trigger.sources(times.meeting(time, scratch), scratch));
+                return !scratch.isEmpty(trigger.sources(times.meeting(time, trigger, scratch), scratch));
             }
         };
     }

@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -15,6 +16,8 @@ final class Trigger implements AutoCloseable {
 
     /** The states with the trigger, or those in which it can be a step. */
     private final int states;
+
+    private @Nullable Integer beginnings;
 
     Trigger(FormulaSets formulas, Claim.LeadsTo claim) {
         this.formulas = formulas;
@@ -38,6 +41,23 @@ final class Trigger implements AutoCloseable {
     int sources(int set, SetAlgebra maker) {
         int among = maker.intersection(states, set);
         return wait.beginning() == null ? among : maker.predecessors(among, wait.beginning());
+    }
+
+    /** Returns a set with all states in which its waits begin, and mostly few others. */
+    int beginnings() {
+        if (beginnings == null) {
+            beginnings = wait.beginning() == null
+                    ? states
+                    : own.intersection(
+                            states,
+                            own.cone(states, wait.beginning(), own.complement(ReachableSets.ALL), wait.moves()));
+        }
+        return beginnings;
+    }
+
+    /** Returns the longest stay from the states of a set in which it seems that a wait may begin. No wait there is longer. */
+    long longestAtMost(ReachableSets.LongestStays stays, int waiting) {
+        return stays.longest(own.intersection(beginnings(), waiting));
     }
 
     /** Returns a set of the formulas' algebra with all states that its waits pass, and those in which they are answered. */

@@ -18,9 +18,10 @@ import org.reachline.semantics.interpreter.Edge;
  * @param moves those that continue a wait
  */
 record WaitTimes(ReachableSets sets, ReachableSets.Stays stays, boolean longest, int waiting, MoveFilter moves) {
-    /** Returns the states whose longest wait is at least, or whose shortest is at most, some time. */
-    int meeting(long time, SetAlgebra maker) {
-        return maker.define(set -> stays.computeMeeting(set, time));
+    /** Returns states whose longest wait is at least, or whose shortest is at most, some time: all in which a trigger's waits begin. */
+    int meeting(long time, Trigger trigger, SetAlgebra maker) {
+        int beginnings = trigger.beginnings();
+        return maker.define(set -> stays.computeMeeting(set, time, beginnings));
     }
 
     /** Goes on from a state that is {@link #meeting} a time: until the waits add up to it, or else up to the response. */

@@ -35,8 +35,13 @@ final class NumberedSets {
     }
 
     void fill(int set, IntUnaryOperator states) {
+        fillAmong(set, get(ReachableSets.ALL), states);
+    }
+
+    /** Leaves out the markings of which another set has no states. */
+    void fillAmong(int set, StateColumn among, IntUnaryOperator states) {
         StateColumn column = newSet(set);
-        sweeps.forEach(marking -> column.put(marking, clockSets.intern(states.applyAsInt(marking))));
+        sweeps.forEachOf(among, marking -> column.put(marking, clockSets.intern(states.applyAsInt(marking))));
     }
 
     void select(int set, List<Formula> formulas) {

@@ -278,8 +278,8 @@ final class OwnedSets implements ExploredSets {
         }
 
         @Override
-        public void computeMeeting(int set, long time) {
-            tell(new SetOrder.Lasting(set, stays, longest ? time : LONGEST_STAY - time));
+        public void computeMeeting(int set, long time, int among) {
+            tell(new SetOrder.Lasting(set, stays, among, longest ? time : LONGEST_STAY - time));
         }
 
         @Override

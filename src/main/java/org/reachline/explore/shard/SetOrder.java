@@ -84,8 +84,8 @@ public sealed interface SetOrder {
     /** See {@link org.reachline.property.ExploredSets#computeProgressing}. */
     record Progressing(int set, int within, int ends, MoveFilter moves, int row) implements SetOrder {}
 
-    /** Makes the set of the states whose time is at least this. */
-    record Lasting(int set, int stays, long time) implements SetOrder {}
+    /** Makes the set of the states whose time is at least this, in the markings of which {@code among} has any. */
+    record Lasting(int set, int stays, int among, long time) implements SetOrder {}
 
     /**
      * Searches back from a goal, for a {@link Walk} that follows at once. The start's owner answers with that state once it

@@ -1,12 +1,12 @@
 package org.reachline.property;
 
-import com.google.common.collect.Iterables;
-import java.util.List;
 import static org.reachline.property.ReachableSets.LONGEST_STAY;
 import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Iterables;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.LongPredicate;
@@ -192,8 +192,10 @@ final class ResponseCheck implements AutoCloseable {
             return TOO_LONG;
         }
         long time = 1
-                + noted(Bisection.largest(
-                        -1, LONGEST_STAY - 1, meets(trigger, earliest()).negate(), recentBelowShortest), recentBelowShortest);
+                + noted(
+                        Bisection.largest(
+                                -1, LONGEST_STAY - 1, meets(trigger, earliest()).negate(), recentBelowShortest),
+                        recentBelowShortest);
         return time == LONGEST_STAY ? TOO_LONG : time;
     }
 

@@ -1,10 +1,10 @@
 package org.reachline.property;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 

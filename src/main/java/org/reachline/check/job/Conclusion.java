@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,6 +62,10 @@ final class Conclusion {
     private final Set<Integer> onlySampled = new HashSet<>();
 
     private final OpenFaults faults;
+
+    /** The count leaves these to their proofs, since a search for their loss would cost as much as it did itself. */
+    private final Set<RequiredEvent> provedEvents;
+
     private final LostEvents lostEvents;
     private final CrowdedPaths crowded;
     private final List<Witness> reported = new ArrayList<>();
@@ -71,14 +76,22 @@ final class Conclusion {
     private boolean hasAsked;
 
     /** The answers cover the model's graph. An interruption ends its searches, and leaves their questions in doubt. */
-    Conclusion(ParsedModel parsed, BuiltInProperties properties, TaskPlan agenda, List<PartAnswer> answers) {
+    Conclusion(
+            ParsedModel parsed,
+            BuiltInProperties properties,
+            TaskPlan agenda,
+            List<PartAnswer> answers,
+            Predicate<Question> proved) {
         this.parsed = parsed;
         this.properties = properties;
         this.agenda = agenda;
         this.answers = answers;
 
         faults = new OpenFaults(parsed, agenda.traces());
-        lostEvents = new LostEvents(parsed, agenda, answers);
+        provedEvents = parsed.requiredEvents().stream()
+                .filter(event -> proved.test(new Question.NoLostEvent(event)))
+                .collect(Collectors.toSet());
+        lostEvents = new LostEvents(parsed, agenda, answers, provedEvents);
         crowded = new CrowdedPaths(agenda, answers);
         entered = answers.stream()
                 .flatMap(answer -> answer.shares().entrySet().stream())
@@ -244,7 +257,7 @@ final class Conclusion {
         for (Question question : questions.all()) {
             if (question instanceof Question.NothingToKeep keep) {
                 rulings.add(question, !lost.contains(keep.instance()));
-            } else if (question instanceof Question.NoLostEvent(RequiredEvent event)) {
+            } else if (question instanceof Question.NoLostEvent(RequiredEvent event) && !provedEvents.contains(event)) {
                 boolean fails = evidence.lostEvents().contains(event);
                 if (fails
                         || !remaining.containsKey(

@@ -29,6 +29,8 @@ import org.reachline.check.deciding.QuickCounts;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decisions;
 import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Question;
+import org.reachline.decide.Ruling;
 import org.reachline.model.Property;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
@@ -247,7 +249,8 @@ final class DecidingDriver implements Job {
                 ? CountFocus.onWhatIsOpen(board.get()).orElse(null)
                 : null;
         hasFocused |= focus != null;
-        JobDriver started = JobDriver.start(timed, parsed, options, runner, executor, focus, speculative);
+        JobDriver started =
+                JobDriver.start(timed, parsed, options, runner, executor, focus, speculative, this::isProved);
         count = started;
         var _ = result.thenRun(started::cancel);
         var _ = started.result().thenAccept(ended -> {
@@ -261,6 +264,13 @@ final class DecidingDriver implements Job {
                 step(() -> takeCount(ended));
             }
         });
+    }
+
+    /** Whoever names a method gets all its answers. Any thread may call this. */
+    private boolean isProved(Question question) {
+        return options.method() == CheckOptions.Method.AUTO
+                && deciders.areHeardOf()
+                && board.get().ruling(question).orElse(null) instanceof Ruling.Passed;
     }
 
     /** Only a finding can show that an earlier pass was false, so the count of a clean model is spared the look-up. */

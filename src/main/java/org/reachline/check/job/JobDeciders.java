@@ -27,7 +27,7 @@ import org.reachline.platform.failure.OptionalWork;
 
 /**
  * Asks for the deciders' tasks of one job, and posts what they find to its board. Only the job's steps use it, but for
- * {@link #haveStarted} and {@link #withdraw}, which any thread may call.
+ * {@link #haveStarted}, {@link #areHeardOf} and {@link #withdraw}, which any thread may call.
  */
 final class JobDeciders {
     private static final long LOOK_MILLIS = 200;

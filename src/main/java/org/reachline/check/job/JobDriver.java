@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
@@ -27,6 +28,7 @@ import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
+import org.reachline.decide.Question;
 import org.reachline.model.Property;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
@@ -97,6 +99,9 @@ final class JobDriver implements Job {
     /** A step that ends the job is on its way, so no other need be finished. */
     private volatile boolean endQueued;
 
+    /** Tells what the deciders have proved by now. */
+    private Predicate<Question> proved = _ -> false;
+
     /** Whether its count is to have only the cores and memory that no other job needs. */
     private boolean speculative;
 
@@ -163,10 +168,12 @@ final class JobDriver implements Job {
             TaskRunner runner,
             Executor executor,
             @Nullable CountFocus focus,
-            boolean speculative) {
+            boolean speculative,
+            Predicate<Question> proved) {
         JobDriver driver =
                 new JobDriver(label, parsed, options, runner, executor, new TraceBudget(Witness.MAX_MOVES), focus);
         driver.speculative = speculative;
+        driver.proved = proved;
         return driver.begin();
     }
 
@@ -251,6 +258,7 @@ final class JobDriver implements Job {
         JobDriver second = new JobDriver(
                 label, parsed, options, hasty, steps, tasks.agenda().traces().another(), null);
         second.tasks.continueFrom(tasks);
+        second.proved = proved;
         early = second;
         // The time limit may have come meanwhile, and missed it.
         if (endQueued) {
@@ -459,7 +467,7 @@ final class JobDriver implements Job {
             followUps = ask(focusedConclusion::nextQuestions);
             return;
         }
-        conclusion = new Conclusion(parsed, properties, tasks.agenda(), answers);
+        conclusion = new Conclusion(parsed, properties, tasks.agenda(), answers, proved);
         followUps = ask(conclusion::nextQuestions);
         if (options.keepGraph()) {
             graphKept = runner.keepGraph(

@@ -45,7 +45,7 @@ final class LostEvents {
     private final List<PartAnswer> toAsk;
     private boolean hasAsked;
 
-    /** By configuration, those that some step sends there, and that are not waived. */
+    /** By configuration, those that some step sends there, and that are neither waived nor proved. */
     private final List<List<RequiredEvent>> events;
 
     private final List<Witness> losses = new ArrayList<>();
@@ -53,8 +53,8 @@ final class LostEvents {
 
     record Loss(RequiredEvent event, Trace trace) {}
 
-    /** The answers cover the model's graph. */
-    LostEvents(ParsedModel parsed, TaskPlan plan, List<PartAnswer> cover) {
+    /** The answers cover the model's graph. Events that are proved never to be lost are not searched for. */
+    LostEvents(ParsedModel parsed, TaskPlan plan, List<PartAnswer> cover, Set<RequiredEvent> proved) {
         this.plan = plan;
         toAsk = new ArrayList<>(cover);
         model = parsed.model();
@@ -69,6 +69,7 @@ final class LostEvents {
         for (RequiredEvent event : parsed.requiredEvents()) {
             Set<Integer> idle = idleWhereEntered.get(event.configuration());
             if (idle != null
+                    && !proved.contains(event)
                     && !idle.containsAll(event.drivers())
                     && !parsed.findingRules().allows(PROPERTY, nameOf(event))) {
                 events.get(event.configuration()).add(event);

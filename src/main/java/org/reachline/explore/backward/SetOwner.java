@@ -102,7 +102,8 @@ final class SetOwner implements ClockSets.Roots {
                 begin(set, new StayingPass(ground, sets.get(within), moves, time));
             case SetOrder.Lasting(int set, int stays, int among, long time) -> {
                 StateColumn timed = sets.get(stays);
-                sets.fillAmong(set, sets.get(among), marking -> ground.preimages().lasting(timed.get(marking), time));
+                sets.fillAmong(
+                        set, sets.get(among), marking -> ground.preimages().lasting(timed.get(marking), time));
             }
             case SetOrder.Seek(State start, int through, int goal, MoveFilter moves) ->
                 begin(ReachableSets.ALL, new PathPass(ground, start, sets.get(through), sets.get(goal)::get, moves));

@@ -381,7 +381,7 @@ final class ConclusionTest {
                                 CanonicalTask.decode(part.canonical().bytes())),
                         Source.EXPLORED,
                         List.of()));
-        return new Conclusion(parsed, properties, agenda, agenda.cover().orElseThrow());
+        return new Conclusion(parsed, properties, agenda, agenda.cover().orElseThrow(), _ -> false);
     }
 
     static Result.Complete resultOf(Conclusion conclusion) {

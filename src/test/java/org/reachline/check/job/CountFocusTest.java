@@ -242,7 +242,8 @@ class CountFocusTest {
     }
 
     private static JobDriver count(ParsedModel parsed, @Nullable CountFocus focus, ScriptedRunner runner) {
-        JobDriver driver = JobDriver.start(label(), parsed, CheckOptions.DEFAULT, runner, Runnable::run, focus, false);
+        JobDriver driver =
+                JobDriver.start(label(), parsed, CheckOptions.DEFAULT, runner, Runnable::run, focus, false, _ -> false);
         runner.answerAll(_ -> true);
         return driver;
     }

@@ -62,7 +62,7 @@ final class OverdueConclusionTest {
         List<PartAnswer> answers = agenda.cover().orElseThrow();
 
         Conclusion conclusion = Interruption.call(() -> true, () -> {
-            Conclusion late = new Conclusion(parsed, properties, agenda, answers);
+            Conclusion late = new Conclusion(parsed, properties, agenda, answers, _ -> false);
             new FollowUps(late::nextQuestions, runner, CheckOptions.DEFAULT, Runnable::run).abandon("it is too late");
             return late;
         });

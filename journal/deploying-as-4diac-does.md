@@ -37,5 +37,4 @@ Another wrong guess was that copies of a type with equal bytes may stand for eac
 
 ## Not settled
 
-- Past 720 orders, [`E_RESTART` blocks](bugs/iec-restarts-in-one-order.md) send COLD in the order of the file.
 - A `CLIENT_n` answers at once, as the manual says of all I/O blocks. In FORTE it waits for its server.

@@ -185,7 +185,7 @@ public final class ReactionNames {
         return marker.substring(0, marker.lastIndexOf('.'));
     }
 
-    /** Names the transition that marks a timer which some reaction starts, and then stops or restarts. It never fires. */
+    /** Names the transition that marks a timer which one reaction starts, and another stops or restarts. It never fires. */
     public static String earlyStop() {
         return "stopped~early";
     }

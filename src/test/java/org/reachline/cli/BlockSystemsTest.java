@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.testing.KnownIssue;
 
 /** A system runs as 4diac deploys it, and a folder leaves no part of one unchecked. */
 class BlockSystemsTest {
@@ -129,12 +128,31 @@ class BlockSystemsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "the orders of the start are tried one by one, so their number has a limit",
-            failsWith = "both orders")
     void andSoDoSeven() throws IOException {
         assertThat(commands.holds("EX Plant.A.one.N == 6 and EX Plant.A.one.N >= 7", racingRestarts(7)))
                 .as("both orders")
+                .isTrue();
+    }
+
+    @Test
+    void aStartWithTooManyOrdersIsRefused() throws IOException {
+        assertThat(commands.check(2, racingRestarts(12))).contains("A.r1.COLD", "from one E_RESTART");
+    }
+
+    @Test
+    void restartsThatMeetInDifferentRoundsHaveOneOrder() throws IOException {
+        BlockXml first = step("one").block("r", "E_RESTART").wire("Event", "r.COLD one.INIT");
+        for (int number = 0; number < 12; number++) {
+            first.block("r" + number, "E_RESTART")
+                    .block("s" + number, "E_SPLIT_2")
+                    .wire("Event", "r%1$s.COLD s%1$s.EI".formatted(number));
+            first.block("m" + number, "E_SPLIT_2").wire("Event", "s%1$s.EO1 m%1$s.EI".formatted(number));
+            if (number > 0) {
+                first.wire("Event", "m%s.EO1 s%s.EI".formatted(number, number - 1));
+            }
+        }
+
+        assertThat(commands.holds("AX Plant.A.one.N == 9", system(first, step("two"), new BlockXml(""), "")))
                 .isTrue();
     }
 

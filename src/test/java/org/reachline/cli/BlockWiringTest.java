@@ -2,6 +2,7 @@ package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,30 +160,84 @@ class BlockWiringTest {
     }
 
     @Test
-    void aTimerThatIsStoppedInTheReactionOfItsStartIsNamed() throws IOException {
+    void aTimerThatALaterReactionStopsIsNamed() throws IOException {
         BlockXml top = new BlockXml("Top")
                 .in("GO", "HALT")
-                .block("wait", "E_DELAY", "DT=T#5ms")
-                .wire("Event", "GO wait.START", "HALT wait.STOP");
+                .block("wait", "E_CYCLE", "DT=T#5ms")
+                .wire("Event", "GO wait.START", "wait.EO wait.STOP");
         assertThat(commands.check(0, top.write(folder, "fbt"))).doesNotContain("FORTE misses");
 
-        assertThat(commands.check(0, top.wire("Event", "GO wait.STOP").write(folder, "fbt")))
+        assertThat(commands.check(0, top.wire("Event", "HALT wait.STOP").write(folder, "fbt")))
                 .contains("Top.wait may be stopped", "FORTE misses");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "E_DELAY, START STOP, 1",
+        "E_DELAY, STOP START, 1",
+        "E_DELAY, START START, 1",
+        "E_DELAY, START STOP START, 2",
+        "E_DELAY, START STOP START STOP, 2",
+        "E_RDELAY, START START, 2",
+        "E_RDELAY, START START STOP, 2"
+    })
+    void aStartCannotBeCancelledInItsOwnReaction(String type, String events, int expiries) throws IOException {
+        Path top = timerAfter(type, events).write(folder, "fbt");
+
+        assertThat(commands.holds("AF AG Top.count.N == " + expiries, top)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"START STOP, 1", "START STOP START, 0"})
+    void aLaterStopCancelsAllStartsUnlessTheTimerCountsAsStopped(String events, int expiries) throws IOException {
+        Path top = timerAfter("E_DELAY", events)
+                .block("later", "E_DELAY", "DT=T#5ms")
+                .wire("Event", "INIT later.START", "later.EO wait.STOP")
+                .write(folder, "fbt");
+
+        assertThat(commands.holds("AF AG Top.count.N == " + expiries, top)).isTrue();
+    }
+
+    @Test
+    void startsThatPileUpAreAFault() throws IOException {
+        assertThat(commands.check(1, timerAfter("E_RDELAY", "START START START").write(folder, "fbt")))
+                .contains("no_queue_overflow", "pile up");
     }
 
     @Test
     @KnownIssue(
-            because = "a timer has one clock, and FORTE would let the missed start run beside a later one",
+            because = "a controller alone could then pile up starts without end, and a timer has two clocks",
             failsWith = "as on FORTE")
-    void aTimerThatIsStoppedAtOnceStillExpires() throws IOException {
-        Path top = new BlockXml("Top")
-                .in("INIT")
-                .block("wait", "E_DELAY", "DT=T#20ms")
-                .block("a", "Part")
-                .wire("Event", "INIT wait.START", "INIT wait.STOP", "wait.EO a.GO")
+    void aTimerThatTheNextReactionStopsAtOnceStillExpires() throws IOException {
+        Path top = timerAfter("E_DELAY", "")
+                .block("first", "E_DELAY", "DT=T#5ms")
+                .block("second", "E_DELAY", "DT=T#5ms")
+                .wire("Event", "INIT first.START", "first.EO second.START", "second.EO wait.START")
+                .block("third", "E_DELAY", "DT=T#10ms")
+                .wire("Event", "INIT third.START", "third.EO wait.STOP")
                 .write(folder, "fbt");
 
-        assertThat(commands.holds("EF Top.a.N >= 1", top)).as("as on FORTE").isTrue();
+        assertThat(commands.holds("AF Top.count.N == 1", top)).as("as on FORTE").isTrue();
+    }
+
+    /** Sends a timer some events in the reaction to INIT, and counts how often it expires. */
+    private BlockXml timerAfter(String type, String events) throws IOException {
+        var _ = new BlockXml("Count")
+                .in("GO")
+                .vars("Output", "N INT")
+                .on("GO", "N := MIN(N + 1, 9);")
+                .write(folder, "fbt");
+        BlockXml top = new BlockXml("Top")
+                .in("INIT")
+                .block("wait", type, "DT=T#20ms")
+                .block("count", "Count")
+                .wire("Event", "wait.EO count.GO");
+        int number = 0;
+        for (String event : Splitter.on(' ').omitEmptyStrings().split(events)) {
+            String relay = "relay" + number++;
+            top.block(relay, "E_SPLIT_2").wire("Event", "INIT " + relay + ".EI", relay + ".EO1 wait." + event);
+        }
+        return top;
     }
 
     @Test

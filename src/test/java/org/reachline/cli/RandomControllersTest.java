@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.model.Model;
 import org.reachline.model.Place;
 import org.reachline.model.State;
@@ -36,6 +36,7 @@ import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.run.Reaction;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.CellStore;
+import org.reachline.model.language.iec.st.RuntimeFault;
 import org.reachline.model.language.iec.st.StValue;
 import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
@@ -48,21 +49,31 @@ class RandomControllersTest {
     @TempDir
     Path folder;
 
+    enum Driver {
+        EVENTS,
+        TIMERS,
+        RESTARTS
+    }
+
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theNetReachesJustTheValuesThatTheBlocksDo(boolean timed) throws IOException {
+    @EnumSource
+    void theNetReachesJustTheValuesThatTheBlocksDo(Driver driver) throws IOException {
         List<Integer> sizes = new ArrayList<>();
         for (int seed = 0; seed < 60; seed++) {
             Random random = new Random(seed);
-            Path top = (timed ? withTimers(blocks(random), random) : withoutTimers(blocks(random), random))
-                    .write(folder, "fbt");
-            List<String> options = timed ? List.of() : List.of("range X=0..1");
+            BlockXml network = switch (driver) {
+                case EVENTS -> withoutTimers(blocks(random), random);
+                case TIMERS -> withTimers(blocks(random), random);
+                case RESTARTS -> withRestarts(blocks(random), random);
+            };
+            Path top = network.write(folder, "fbt");
+            List<String> options = driver == Driver.EVENTS ? List.of("range X=0..1") : List.of();
             Controller controller = new BlockFolder(folder).controller(top, options);
             List<Cell> watched = controller.blocks().stream()
                     .filter(block -> block.ecc != null)
                     .flatMap(block -> block.variables.values().stream())
                     .map(variable -> variable.cells().getFirst())
-                    .filter(cell -> random.nextBoolean() || cell.name.equals("b1.OUT"))
+                    .filter(cell -> driver == Driver.RESTARTS || random.nextBoolean() || cell.name.equals("b1.OUT"))
                     .toList();
 
             Set<List<Long>> expected = viewsOfRuns(controller, watched);
@@ -70,8 +81,10 @@ class RandomControllersTest {
             assertThat(viewsOfNet(top, options, watched)).as("seed %s", seed).isEqualTo(expected);
             sizes.add(expected.size());
         }
-        assertThat(Collections.max(sizes)).as("the largest sample").isGreaterThan(20);
-        assertThat(Quantiles.median().compute(sizes)).as("the median sample").isGreaterThan(5);
+        assertThat(Collections.max(sizes)).as("the largest sample").isGreaterThan(driver == Driver.RESTARTS ? 6 : 20);
+        assertThat(Quantiles.median().compute(sizes))
+                .as("the median sample")
+                .isGreaterThan(driver == Driver.RESTARTS ? 2 : 5);
     }
 
     /** Events only go from a block to a later one, and every cycle of an ECC needs an event, so each reaction ends. */
@@ -131,6 +144,21 @@ class RandomControllersTest {
                         .wire("Data", "b0.OUT b1.IN", "b1.OUT b0.IN");
     }
 
+    /** Five blocks start themselves, and reach the others at once or one round later. */
+    private static BlockXml withRestarts(BlockXml top, Random random) {
+        for (int number = 0; number < 5; number++) {
+            top.block("r" + number, "E_RESTART");
+            String source = "r" + number + ".COLD";
+            if (random.nextInt(3) == 0) {
+                top.block("s" + number, "E_SPLIT_2").wire("Event", source + " s" + number + ".EI");
+                source = "s" + number + ".EO1";
+            }
+            top.wire("Event", source + " " + pick(random, List.of("b0.A", "b0.A", "b0.B", "b1.A", "b1.A", "b1.B")));
+        }
+        return top.wire("Event", pick(random, List.of("b0.O b1.A", "b0.P b1.B")))
+                .wire("Data", "b0.OUT b1.IN", "b1.OUT b0.IN");
+    }
+
     private static String assignment(Random random) {
         String source = pick(random, VARIABLES);
         return pick(random, VARIABLES) + " := "
@@ -149,16 +177,14 @@ class RandomControllersTest {
         return choices.get(random.nextInt(choices.size()));
     }
 
-    /** The cells that differ from their initial values, and the milliseconds that each running timer has left. */
-    private record Moment(Map<Cell, StValue> cells, Map<Block, Long> left) {}
+    /** The cells that differ from their initial values, and the milliseconds that each running clock has left. */
+    private record Moment(Map<Cell, StValue> cells, Map<Cell, Long> left) {}
 
     private static Set<List<Long>> viewsOfRuns(Controller controller, List<Cell> watched) {
         Moment unstarted = new Moment(Map.of(), Map.of());
-        Moment started = after(
-                controller,
-                unstarted,
-                StValue.ZERO,
-                run -> controller.boundary().atStart.forEach(run::receive));
+        List<Moment> started = Collections2.permutations(controller.boundary().atStart).stream()
+                .map(order -> after(controller, unstarted, StValue.ZERO, run -> order.forEach(run::receive)))
+                .toList();
         Iterable<Moment> moments = Traverser.<Moment>forGraph(moment -> successors(controller, moment))
                 .breadthFirst(started);
         return Stream.concat(Stream.of(unstarted), Streams.stream(moments))
@@ -175,33 +201,49 @@ class RandomControllersTest {
             next.add(after(controller, moment, StValue.ZERO, run -> run.receive(event)));
             next.add(after(controller, moment, StValue.ONE, run -> run.receive(event)));
         }
-        Set<Block> due = Maps.filterValues(moment.left(), left -> left == 0).keySet();
+        Set<Cell> due = Maps.filterValues(moment.left(), left -> left == 0).keySet();
         if (due.isEmpty()) {
             next.add(new Moment(moment.cells(), Map.copyOf(Maps.transformValues(moment.left(), left -> left - 1))));
         }
-        for (Set<Block> some : Sets.powerSet(due)) {
-            for (List<Block> order : Collections2.permutations(some)) {
-                next.add(after(controller, moment, StValue.ZERO, run -> order.forEach(run::expire)));
+        for (Set<Cell> some : Sets.powerSet(due)) {
+            for (List<Cell> order : Collections2.permutations(some)) {
+                next.add(after(
+                        controller,
+                        moment,
+                        StValue.ZERO,
+                        run -> order.forEach(clock -> run.expire(timerOf(clock, controller), clock))));
             }
         }
         return next;
     }
 
+    private static Block timerOf(Cell clock, Controller controller) {
+        return controller.blocks().stream()
+                .filter(block -> block.timer != null && block.timer.clocks().contains(clock))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The controller stops at a fault, so that reaches nothing new. */
     private static Moment after(Controller controller, Moment moment, StValue input, Consumer<Reaction> cause) {
         CellStore store =
                 new CellStore(cell -> cell.isChosen() ? input : moment.cells().getOrDefault(cell, cell.initial));
         Reaction reaction = new Reaction(store, controller.boundary(), _ -> {});
         cause.accept(reaction);
-        reaction.finish();
+        try {
+            reaction.finish();
+        } catch (RuntimeFault _) {
+            return moment;
+        }
         Map<Cell, StValue> cells = new HashMap<>(moment.cells());
         store.writes.forEach((cell, value) -> cells.put(cell, store.look(value)));
         cells.entrySet().removeIf(entry -> entry.getValue().equals(entry.getKey().initial));
-        Map<Block, Long> left = new HashMap<>(moment.left());
-        for (Block block : controller.blocks()) {
-            if (block.timer != null && store.writes.get(block.timer) instanceof StValue.Known(long millis)) {
-                left.compute(block, (_, _) -> millis == 0 ? null : millis);
+        Map<Cell, Long> left = new HashMap<>(moment.left());
+        store.writes.forEach((cell, value) -> {
+            if (cell.kind == Cell.Kind.TIMER && value instanceof StValue.Known(long millis)) {
+                left.compute(cell, (_, _) -> millis == 0 ? null : millis);
             }
-        }
+        });
         return new Moment(cells, left);
     }
 

@@ -16,7 +16,7 @@ final class ExecutionRules {
             "function blocks run by the rules of 4diac FORTE 3: one queue, first in first out; "
                     + "a reaction takes no time, and no input comes during one; timers that are due together expire in any order";
     private static final String EARLY_STOP =
-            " may be stopped or restarted in the reaction that starts it; that cancels it here, but FORTE misses it and lets the first start expire";
+            " may be stopped or restarted by a later reaction; that always cancels it here, but FORTE misses it in the millisecond of the START";
 
     private ExecutionRules() {}
 
@@ -29,7 +29,7 @@ final class ExecutionRules {
     }
 
     /**
-     * Returns at most one warning of the rules, and one for each timer that FORTE would not stop. The test tells the configurations in
+     * Returns at most one warning of the rules, and one for each timer that FORTE might not stop. The test tells the configurations in
      * which they are not allowed.
      */
     static List<Warning> of(Model model, IntPredicate judged) {

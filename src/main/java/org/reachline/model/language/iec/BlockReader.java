@@ -72,7 +72,7 @@ public final class BlockReader {
     }
 
     private Behaviour behaviour(boolean hasPlant) {
-        return Behaviour.of(controller, ControllerNet.observed(controller, hasPlant, mentioned));
+        return Behaviour.of(controller, hasPlant, ControllerNet.observed(controller, hasPlant, mentioned));
     }
 
     private List<Statement> module(Behaviour behaviour, boolean hasPlant, @Nullable ClockUnit unit) {

@@ -115,7 +115,8 @@ public final class ControllerNet {
         Set<Cell> cells = new LinkedHashSet<>();
         for (Block block : controller.blocks()) {
             Optional.ofNullable(block.ecc).ifPresent(ecc -> cells.add(ecc.current()));
-            Optional.ofNullable(block.timer).ifPresent(cells::add);
+            Optional.ofNullable(block.timer)
+                    .ifPresent(timer -> cells.add(timer.clocks().getFirst()));
             // A subapplication's variables are only wiring, and hold nothing.
             block.variables.values().stream()
                     .filter(variable -> block.kind != Block.Kind.SUBAPPLICATION && mentioned.contains(variable.name()))

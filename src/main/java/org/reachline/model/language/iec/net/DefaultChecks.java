@@ -72,7 +72,7 @@ final class DefaultChecks {
                             net.name(block.pathOf(lack.marker()), block.instance.location()), List.of(), true));
         }
         behaviour.cases().stream()
-                .flatMap(found -> found.stoppedEarly().stream())
+                .flatMap(found -> found.cancelled().stream())
                 .distinct()
                 .forEach(timer -> net.marker(
                         net.name(timer.pathOf(ReactionNames.earlyStop()), timer.instance.location()),

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.iec.files.XmlNode;
-import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.DataType;
 import org.reachline.model.language.iec.st.Variable;
 
@@ -76,7 +75,7 @@ public final class Block {
 
     public @Nullable IoService service;
     public @Nullable Ecc ecc;
-    public @Nullable Cell timer;
+    public @Nullable Timer timer;
 
     /** The adapter at the other end of this one's connection. */
     public @Nullable Block peer;

@@ -13,8 +13,6 @@ import org.reachline.model.language.diagnostic.Spelling;
 import org.reachline.model.language.iec.files.BlockOptions;
 import org.reachline.model.language.iec.files.TypeFiles;
 import org.reachline.model.language.iec.files.XmlNode;
-import org.reachline.model.language.iec.st.Cell;
-import org.reachline.model.language.iec.st.DataType;
 import org.reachline.model.language.iec.st.StLexer;
 import org.reachline.model.language.iec.st.Variable;
 
@@ -69,7 +67,7 @@ final class BlockBuilder {
         } else if (kind == Block.Kind.IO) {
             block.service = new IoService(block);
         } else if (kind == Block.Kind.TIMER) {
-            block.timer = new Cell(block.path, Cell.Kind.TIMER, DataType.TIME, instance.location());
+            block.timer = Timer.of(block.path, instance.location());
         } else if (kind == Block.Kind.COMPOSITE || kind == Block.Kind.SUBAPPLICATION) {
             definition.all("FBNetwork", "SubAppNetwork").forEach(network -> addNetwork(block, network, depth));
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.iec.network.Controller;
+import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.StValue;
 
@@ -50,17 +51,25 @@ public record Behaviour(Map<Cell, List<StValue>> values, List<Case> cases, List<
      * <p>A search of the states without time gives the fewest cases. If loosely coupled blocks make that too large, each cell's values
      * are closed on their own, which knows nothing of how cells go together and so follows a counter less far.
      */
-    public static Behaviour of(Controller controller, Collection<Cell> observed) {
+    public static Behaviour of(Controller controller, boolean hasPlant, Collection<Cell> observed) {
         try {
-            return new UntimedSearch(controller, observed).run();
+            return new UntimedSearch(controller, hasPlant, observed).run();
         } catch (CaseBudget.Exhausted _) {
+            CaseSearch closure = new ValueClosure(controller, hasPlant, observed);
             try {
-                return new ValueClosure(controller, observed).run();
+                return closure.run();
             } catch (CaseBudget.Exhausted _) {
+                List<String> racing =
+                        closure.start.racing().stream().map(Event::path).toList();
                 throw new ModelException(
                         controller.location(),
-                        "too large: the reactions of %s have too many cases; give its integers smaller ranges, or check a part of it"
-                                .formatted(controller.name()));
+                        "too large: the reactions of %s have too many cases; %sgive its integers smaller ranges, or check a part of it"
+                                .formatted(
+                                        controller.name(),
+                                        racing.isEmpty()
+                                                ? ""
+                                                : "the order of %s matters, so start those blocks from one E_RESTART, "
+                                                        .formatted(String.join(", ", racing))));
             }
         }
     }

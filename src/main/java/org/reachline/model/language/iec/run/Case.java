@@ -19,7 +19,7 @@ import org.reachline.model.language.iec.st.StValue;
  * @param reads the values that it needs, of the state and from outside
  * @param writes the new values. One that is {@link StValue.Earlier} is a copy.
  * @param expired the cells of the timers that must have run out
- * @param stoppedEarly the timers that it starts, and then stops or restarts
+ * @param cancelled the timers that it stops or restarts, after an earlier reaction has started them
  * @param story tells all but its cause
  * @param fault what ends it early. It then writes and sends nothing.
  */
@@ -30,7 +30,7 @@ public record Case(
         List<Cell> expired,
         Set<Ecc.EccTransition> taken,
         List<Event> sent,
-        Set<Block> stoppedEarly,
+        Set<Block> cancelled,
         String story,
         RuntimeFault.@Nullable Kind fault) {
     /** Returns the cells of the state that it reads, writes or copies. */
@@ -42,11 +42,11 @@ public record Case(
     }
 
     Case with(Map<Cell, StValue> otherReads, Map<Cell, StValue> otherWrites) {
-        return new Case(cause, otherReads, otherWrites, expired, taken, sent, stoppedEarly, story, fault);
+        return new Case(cause, otherReads, otherWrites, expired, taken, sent, cancelled, story, fault);
     }
 
     Case failing(RuntimeFault failure) {
         String end = (story.isEmpty() ? "" : story + ": ") + failure.getMessage();
-        return new Case(cause, reads, Map.of(), expired, taken, List.of(), stoppedEarly, end, failure.kind);
+        return new Case(cause, reads, Map.of(), expired, taken, List.of(), cancelled, end, failure.kind);
     }
 }

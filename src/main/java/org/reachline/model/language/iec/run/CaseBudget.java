@@ -29,6 +29,13 @@ final class CaseBudget {
         }
     }
 
+    /** Gives up at once if so many cases are sure to come. */
+    static void require(int cases) {
+        if (cases > MOST_RUNS) {
+            throw new Exhausted();
+        }
+    }
+
     void spend(long count) {
         steps += count;
         if (steps > MOST_STEPS || runs > MOST_RUNS) {

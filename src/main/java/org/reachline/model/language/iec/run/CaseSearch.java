@@ -44,17 +44,17 @@ abstract class CaseSearch {
 
     private final List<Case> cases = new ArrayList<>();
 
-    /** A further cell matters, so the values so far are incomplete. */
-    private static final class Widened extends RuntimeException {
+    /** A further cell or order of the start matters, so the values so far are incomplete. */
+    static final class Widened extends RuntimeException {
         Widened() {
             super(null, null, false, false);
         }
     }
 
     /** An integer without a range may take so many values. */
-    CaseSearch(Controller controller, Collection<Cell> observed, int mostValues) {
+    CaseSearch(Controller controller, boolean hasPlant, Collection<Cell> observed, int mostValues) {
         this.mostValues = mostValues;
-        start = new CaseTree(IndependentParts.startOf(controller), controller.boundary(), budget);
+        start = new CaseTree(IndependentParts.startOf(controller, hasPlant), controller.boundary(), budget);
         causes = IndependentParts.of(controller);
         parts = causes.stream()
                 .map(part -> part.stream()
@@ -88,10 +88,17 @@ abstract class CaseSearch {
                     if (cell.isChosen()) {
                         return valuesOfInput(cell);
                     }
+                    if (isAsleep(cell)) {
+                        return List.of(cell.initial);
+                    }
                     requireAmongValues(List.of(cell));
                     return state.apply(cell);
                 },
                 found -> sliced.computeIfAbsent(found, this::slice).forEach(visitor));
+    }
+
+    private boolean isAsleep(Cell cell) {
+        return cell.isDormant && !values.containsKey(cell);
     }
 
     private void requireAmongValues(List<Cell> cells) {
@@ -124,6 +131,8 @@ abstract class CaseSearch {
 
     /** Drops the writes that do not matter, and splits the case by the inputs that it copies to the others. */
     private List<Case> slice(Case whole) {
+        requireAmongValues(
+                whole.writes().keySet().stream().filter(this::isAsleep).toList());
         Map<Cell, StValue> writes = new LinkedHashMap<>(whole.writes());
         writes.keySet().retainAll(values.keySet());
         List<Cell> sources = writes.values().stream()
@@ -140,6 +149,7 @@ abstract class CaseSearch {
         List<Case> parts = new ArrayList<>();
         for (List<StValue> choice : Lists.cartesianProduct(Lists.transform(inputs, this::valuesOfInput))) {
             Map<Cell, StValue> reads = new LinkedHashMap<>(whole.reads());
+            reads.keySet().removeIf(this::isAsleep);
             for (int index = 0; index < inputs.size(); index++) {
                 reads.put(inputs.get(index), choice.get(index));
             }

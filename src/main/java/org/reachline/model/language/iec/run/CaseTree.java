@@ -28,7 +28,8 @@ final class CaseTree {
     private final Cause cause;
     private final ControllerInterface boundary;
     private final CaseBudget budget;
-    private final Node root = new Node();
+    private final @Nullable StartOrders startOrders;
+    private Node root = new Node();
 
     /** The values that the cell of each choice of an order may have. */
     private final Map<Cell, List<StValue>> orders = new HashMap<>();
@@ -51,6 +52,7 @@ final class CaseTree {
         this.cause = cause;
         this.boundary = boundary;
         this.budget = budget;
+        startOrders = cause instanceof Cause.Start start ? new StartOrders(start, boundary) : null;
     }
 
     /** Visits the cases that are possible if each cell has one of some values. A case is always the same object. */
@@ -88,8 +90,13 @@ final class CaseTree {
     private void grow(Node start, Map<Cell, StValue> path, Function<Cell, List<StValue>> values) {
         CellStore store = new CellStore(cell ->
                 path.containsKey(cell) ? path.get(cell) : values.apply(cell).getFirst());
+        int races = raceCount();
         Case outcome = run(store);
         budget.ran(store);
+        if (raceCount() > races) {
+            root = new Node();
+            throw new CaseSearch.Widened();
+        }
         Node node = start;
         for (Map.Entry<Cell, StValue> read : store.reads.entrySet()) {
             if (!path.containsKey(read.getKey())) {
@@ -101,9 +108,18 @@ final class CaseTree {
         node.outcome = outcome;
     }
 
+    private int raceCount() {
+        return startOrders == null ? 0 : startOrders.raceCount();
+    }
+
+    /** Returns the events of the start whose order is known to matter. */
+    List<Event> racing() {
+        return startOrders == null ? List.of() : startOrders.racing().toList();
+    }
+
     private @Nullable Case run(CellStore store) {
         Reaction reaction = new Reaction(store, boundary, _ -> {});
-        List<Block> expiring = cause instanceof Cause.Expiry expiry ? expiring(expiry, store) : List.of();
+        Map<Cell, Block> expiring = cause instanceof Cause.Expiry expiry ? expiring(expiry, store) : Map.of();
         if (cause instanceof Cause.Expiry && expiring.isEmpty()) {
             return null;
         }
@@ -112,14 +128,14 @@ final class CaseTree {
             if (cause instanceof Cause.Arrival arrival) {
                 reaction.receive(arrival.event());
             } else if (cause instanceof Cause.Start start) {
-                List<Event> order =
-                        start.orders().get(choose(start.choice(), start.orders().size(), store));
-                if (start.orders().size() > 1) {
+                List<Event> order = requireNonNull(startOrders)
+                        .choose(race -> choose(start.choice().repetition(race), 2, store) == 1);
+                if (raceCount() > 0) {
                     reaction.story.add(() -> order.stream().map(Event::path).collect(joining(" before ")));
                 }
-                order.forEach(reaction::receive);
+                startOrders.run(order, reaction, store);
             }
-            expiring.forEach(reaction::expire);
+            expiring.forEach((clock, timer) -> reaction.expire(timer, clock));
             reaction.finish();
         } catch (RuntimeFault failure) {
             fault = failure;
@@ -130,16 +146,14 @@ final class CaseTree {
                 value instanceof StValue.Earlier(Cell source) ? store.reads.getOrDefault(source, value) : value);
         Map<Cell, StValue> reads = new LinkedHashMap<>(store.reads);
         reads.keySet().removeIf(cell -> cell.kind == Cell.Kind.ORDER);
-        List<Cell> expired =
-                expiring.stream().map(timer -> requireNonNull(timer.timer)).toList();
         Case outcome = new Case(
                 cause,
                 reads,
                 writes,
-                expired,
+                List.copyOf(expiring.keySet()),
                 reaction.taken,
                 reaction.sent,
-                reaction.stoppedEarly,
+                reaction.timers.cancelled,
                 reaction.story.toString(),
                 null);
         return fault == null ? outcome : outcome.failing(fault);
@@ -155,20 +169,30 @@ final class CaseTree {
         return (int) store.number(store.get(order), "the order of events", order.location);
     }
 
-    /** Returns the timers that the store's choices name, or none if one of them is not running. */
-    private List<Block> expiring(Cause.Expiry expiry, CellStore store) {
-        List<Block> left = new ArrayList<>(expiry.timers());
-        List<Block> chosen = new ArrayList<>();
+    /** Returns the clocks that the store's choices name, with their timers, or none if one of them is not running. */
+    private Map<Cell, Block> expiring(Cause.Expiry expiry, CellStore store) {
+        List<Map.Entry<Cell, Block>> left = new ArrayList<>();
+        for (Block timer : expiry.timers()) {
+            requireNonNull(timer.timer).clocks().stream()
+                    .filter(clock -> !clock.isDormant || isRunning(clock, store))
+                    .forEach(clock -> left.add(Map.entry(clock, timer)));
+        }
+        Map<Cell, Block> chosen = new LinkedHashMap<>();
         while (!left.isEmpty()) {
-            int position = choose(expiry.order().repetition(chosen.size()), left.size() + 1, store);
+            int position = choose(expiry.order().repetition(left.size()), left.size() + 1, store);
             if (position == left.size()) {
                 break;
             }
-            chosen.add(left.remove(position));
-            if (store.look(store.get(requireNonNull(chosen.getLast().timer))).equals(StValue.ZERO)) {
-                return List.of();
+            Map.Entry<Cell, Block> next = left.remove(position);
+            if (!isRunning(next.getKey(), store)) {
+                return Map.of();
             }
+            chosen.put(next.getKey(), next.getValue());
         }
         return chosen;
+    }
+
+    private static boolean isRunning(Cell clock, CellStore store) {
+        return !store.look(store.get(clock)).equals(StValue.ZERO);
     }
 }

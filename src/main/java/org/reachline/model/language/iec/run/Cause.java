@@ -1,6 +1,7 @@
 package org.reachline.model.language.iec.run;
 
 import java.util.List;
+import java.util.Map;
 import org.reachline.model.language.iec.network.Block;
 import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.st.Cell;
@@ -10,11 +11,13 @@ public sealed interface Cause {
     /**
      * The start of the resource.
      *
-     * @param orders those in which its events may be queued, at least one
-     * @param choice chooses one of them
+     * @param events in the order of the file
+     * @param free those that have no fixed place in that, each with the number of its part of the controller
+     * @param hasPlant whether anything sees the order of the outputs
+     * @param choice chooses their order
      */
-    record Start(List<List<Event>> orders, Cell choice) implements Cause {
-        /** A cause is hashed for each of its cases, and the orders may be many. */
+    record Start(List<Event> events, Map<Event, Integer> free, boolean hasPlant, Cell choice) implements Cause {
+        /** A cause is hashed for each of its cases, and the events may be many. */
         @Override
         public int hashCode() {
             return choice.hashCode();

@@ -2,9 +2,7 @@ package org.reachline.model.language.iec.run;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Collections2;
 import com.google.common.graph.Traverser;
-import com.google.common.math.IntMath;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -46,39 +44,24 @@ final class IndependentParts {
         }
     }
 
-    /** The start is checked in at most so many orders. */
-    private static final int MOST_ORDERS = 720;
-
     private IndependentParts() {}
 
-    /**
-     * FORTE starts the resource's START first, and further E_RESTART blocks by where their names lie in its memory. So those whose
-     * reactions can meet are taken in each order, group by group, as far as {@link #MOST_ORDERS} allows.
-     */
-    static Cause.Start startOf(Controller controller) {
+    /** FORTE starts the resource's START first, and further E_RESTART blocks by where their names lie in its memory. */
+    static Cause.Start startOf(Controller controller, boolean hasPlant) {
         List<Event> events = controller.boundary().atStart;
         List<Source> restarts = events.stream()
                 .filter(event -> event.block.kind == Block.Kind.RESTART && !event.block.path.equals("START"))
                 .map(event -> Source.of(event, false))
                 .toList();
-        List<List<Event>> orders = List.of(events);
+        Map<Event, Integer> free = new HashMap<>();
         for (List<Source> group : groups(restarts, Source::touchedOrPassed)) {
-            List<Event> racing = group.stream().map(Source::first).toList();
-            if (IntMath.saturatedMultiply(orders.size(), IntMath.factorial(racing.size())) <= MOST_ORDERS
-                    && racing.size() > 1) {
-                orders = orders.stream()
-                        .flatMap(order -> Collections2.permutations(racing).stream()
-                                .map(other -> exchanged(order, racing, other)))
-                        .toList();
+            int part = free.size();
+            if (group.size() > 1) {
+                group.forEach(source -> free.put(source.first(), part));
             }
         }
-        return new Cause.Start(orders, new Cell("start", Cell.Kind.ORDER, DataType.ANY_INT, controller.location()));
-    }
-
-    private static List<Event> exchanged(List<Event> order, List<Event> some, List<Event> others) {
-        return order.stream()
-                .map(event -> some.contains(event) ? others.get(some.indexOf(event)) : event)
-                .toList();
+        return new Cause.Start(
+                events, free, hasPlant, new Cell("start", Cell.Kind.ORDER, DataType.ANY_INT, controller.location()));
     }
 
     /** Returns the causes of each part, which are all but the start. Timers whose reactions cannot meet have causes of their own. */

@@ -8,7 +8,6 @@ import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,16 +40,14 @@ public final class Reaction {
     /** The events that blocks have sent, and those that have left the controller, in order. */
     final List<Event> sent = new ArrayList<>();
 
-    /** The timers that it has stopped or restarted after it had started them. FORTE misses that. */
-    final Set<Block> stoppedEarly = new LinkedHashSet<>();
-
     final Story story = new Story();
+
+    final TimerService timers;
 
     private final CellStore store;
     private final ControllerInterface boundary;
     private final Consumer<Event> deliveries;
     private final Queue<Event> queue = new ArrayDeque<>();
-    private final Set<Block> started = new HashSet<>();
     private final Multiset<Cell> chosen = HashMultiset.create();
 
     /** The listener is told of each event that is taken from the queue. */
@@ -58,6 +55,7 @@ public final class Reaction {
         this.store = store;
         this.boundary = boundary;
         this.deliveries = deliveries;
+        timers = new TimerService(store, story);
     }
 
     /** Queues an event from outside. */
@@ -65,24 +63,31 @@ public final class Reaction {
         enqueue(event.isInput && event.block.kind == Block.Kind.SUBAPPLICATION ? event.destinations : List.of(event));
     }
 
-    /** Queues the answers to a timer that expires. */
-    public void expire(Block timer) {
-        Cell running = requireNonNull(timer.timer);
-        store.writes.put(running, timer.type.equals("E_CYCLE") ? store.look(store.get(running)) : StValue.ZERO);
+    /** Queues the answers to a timer, one of whose clocks expires. */
+    public void expire(Block timer, Cell clock) {
+        timers.expire(timer, clock);
         timer.eventOutputs.values().forEach(this::send);
     }
 
     public void finish() {
         while (!queue.isEmpty()) {
-            Event event = queue.remove();
-            deliveries.accept(event);
-            try {
-                store.spend(event.location);
-                deliver(event);
-            } catch (RuntimeFault fault) {
-                story.add(() -> "at " + event.path());
-                throw fault;
-            }
+            deliverNext();
+        }
+    }
+
+    int waiting() {
+        return queue.size();
+    }
+
+    void deliverNext() {
+        Event event = queue.remove();
+        deliveries.accept(event);
+        try {
+            store.spend(event.location);
+            deliver(event);
+        } catch (RuntimeFault fault) {
+            story.add(() -> "at " + event.path());
+            throw fault;
         }
     }
 
@@ -113,7 +118,7 @@ public final class Reaction {
                 }
             }
             case SUBAPPLICATION, RESTART -> send(event);
-            case TIMER -> control(block, event);
+            case TIMER -> timers.control(block, event);
             case ADAPTER -> {
                 if (event.isInput) {
                     passToPeer(event);
@@ -183,7 +188,7 @@ public final class Reaction {
             state = next.target;
             Ecc.EccState target = ecc.states().get(state);
             store.spend(next.location);
-            store.writes.put(ecc.current(), new StValue.Known(state));
+            store.set(ecc.current(), new StValue.Known(state));
             taken.add(next);
             story.move(block, first ? event : null, source.name(), target.name());
             act(target.actions());
@@ -232,7 +237,7 @@ public final class Reaction {
         boolean serves = (isInit || isSet(service.initialized, event))
                 && ((!event.isInput && service.initialized.isPresent()) || isSet(service.qualifier, event));
         if (isInit) {
-            store.writes.put(service.initialized.orElseThrow(), StValue.of(serves));
+            store.set(service.initialized.orElseThrow(), StValue.of(serves));
             if (serves && service.writesOnInit) {
                 writeOnInit(event);
             }
@@ -294,29 +299,6 @@ public final class Reaction {
                         (input, cell) ->
                                 store.put(cell, store.get(input.repetition(chosen.add(input, 1))), event.location));
             }
-        }
-    }
-
-    /** Only E_RDELAY heeds START while it runs. A timer runs for at least 1 ms. */
-    private void control(Block timer, Event event) {
-        Cell running = requireNonNull(timer.timer);
-        boolean runs = !store.look(store.get(running)).equals(StValue.ZERO);
-        Variable duration = timer.inputs.get("DT");
-        if (started.contains(timer) && (event.key().equals("STOP") || timer.type.equals("E_RDELAY"))) {
-            stoppedEarly.add(timer);
-        }
-        if (event.key().equals("STOP") && runs) {
-            store.writes.put(running, StValue.ZERO);
-            story.add(() -> (timer.path + " stops").strip());
-        } else if (event.key().equals("START")
-                && duration != null
-                && !duration.cells().isEmpty()
-                && (!runs || timer.type.equals("E_RDELAY"))) {
-            long millis =
-                    Math.max(1, store.number(store.get(duration.cells().getFirst()), "a timer", running.location));
-            store.writes.put(running, new StValue.Known(millis));
-            started.add(timer);
-            story.add(() -> (timer.path + " starts for " + millis + "ms").strip());
         }
     }
 }

@@ -31,8 +31,8 @@ final class UntimedSearch extends CaseSearch {
     private final Queue<int[]> open = new ArrayDeque<>();
     private final Object2IntOpenHashMap<Cell> positions = new Object2IntOpenHashMap<>();
 
-    UntimedSearch(Controller controller, Collection<Cell> observed) {
-        super(controller, observed, MOST_VALUES);
+    UntimedSearch(Controller controller, boolean hasPlant, Collection<Cell> observed) {
+        super(controller, hasPlant, observed, MOST_VALUES);
     }
 
     @Override

@@ -13,8 +13,8 @@ final class ValueClosure extends CaseSearch {
     /** The cases grow with the product of the values that a reaction looks at. */
     private static final int MOST_VALUES = 32;
 
-    ValueClosure(Controller controller, Collection<Cell> observed) {
-        super(controller, observed, MOST_VALUES);
+    ValueClosure(Controller controller, boolean hasPlant, Collection<Cell> observed) {
+        super(controller, hasPlant, observed, MOST_VALUES);
     }
 
     @Override

@@ -39,6 +39,9 @@ public final class Cell {
     public StValue initial = StValue.ZERO;
     public @Nullable Range range;
 
+    /** Most controllers never write it. It is no part of their state, and of the others' it always is. */
+    public boolean isDormant;
+
     final ValueFlow flow = new ValueFlow();
 
     private final List<Cell> repetitions = new ArrayList<>();

@@ -27,15 +27,32 @@ public final class CellStore {
     public final Map<Cell, StValue> writes = new LinkedHashMap<>();
 
     private final Function<Cell, StValue> earlier;
+    private Watcher watcher = (_, _) -> {};
     private int work;
     private long steps;
+
+    /** Is told of each use of a cell. */
+    public interface Watcher {
+        void used(Cell cell, boolean isWrite);
+    }
 
     public CellStore(Function<Cell, StValue> earlier) {
         this.earlier = earlier;
     }
 
+    public void watch(Watcher next) {
+        watcher = next;
+    }
+
+    /** Assigns a value as it is. */
+    public void set(Cell cell, StValue value) {
+        watcher.used(cell, true);
+        writes.put(cell, value);
+    }
+
     /** Returns a cell's present value without looking at it. */
     public StValue get(Cell cell) {
+        watcher.used(cell, false);
         StValue written = writes.get(cell);
         return written != null ? written : cell.kind == Cell.Kind.TEMPORARY ? StValue.ZERO : new StValue.Earlier(cell);
     }
@@ -59,7 +76,7 @@ public final class CellStore {
     public void put(Cell cell, StValue value, Location location) {
         Cell.Range range = cell.range;
         if (range == null && value instanceof StValue.Earlier(Cell source) && source.type.equals(cell.type)) {
-            writes.put(cell, value);
+            set(cell, value);
             return;
         }
         StValue held = cell.type.isTracked() ? cell.type.fit(look(value)) : cell.type.untracked();
@@ -72,7 +89,7 @@ public final class CellStore {
                         location);
             }
         }
-        writes.put(cell, held);
+        set(cell, held);
     }
 
     /** Assigns a whole variable. An array takes the elements whose indices it has too, and keeps its others. */

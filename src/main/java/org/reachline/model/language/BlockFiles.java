@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +62,18 @@ final class BlockFiles implements TypeFiles {
     List<Statement> parse(String file, byte[] text) {
         texts.put(file, text);
         return FileParser.parse(file, text);
+    }
+
+    /** Returns the controllers that a model in text imports, each with its options. */
+    Map<SourceFile, List<String>> importedControllers() {
+        Map<SourceFile, List<String>> controllers = new LinkedHashMap<>();
+        if (!files.main().isXml()
+                && sources.files().keySet().stream()
+                        .flatMap(name -> files.find(name).stream())
+                        .anyMatch(SourceFile::isXml)) {
+            new ImportWalk(files::imported, this::parse).walk(files.main(), _ -> {}, controllers::put);
+        }
+        return controllers;
     }
 
     List<Statement> asModel(SourceFile file) {

@@ -42,11 +42,8 @@ public record ControllerSettings(Map<String, Values> variables, BlockOptions opt
         };
         if (files.main().isFunctionBlock()) {
             reader.accept(files.main(), sources.asked().blockOptions());
-        } else if (!files.main().isXml()
-                && sources.files().keySet().stream()
-                        .flatMap(name -> files.find(name).stream())
-                        .anyMatch(SourceFile::isXml)) {
-            new ImportWalk(files::imported, blocks::parse).walk(files.main(), _ -> {}, reader);
+        } else {
+            blocks.importedControllers().forEach(reader);
         }
         return all;
     }

@@ -1,7 +1,6 @@
 package org.reachline.model.language;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,16 +19,8 @@ import org.reachline.model.language.syntax.NameScan;
 public record ControllerUse(String file, Set<String> parts, Set<String> checked) {
     /** Returns that of each controller that a model imports. May throw {@link org.reachline.model.language.diagnostic.ModelException}. */
     public static List<ControllerUse> allOf(Sources model) {
-        FileIndex files = new FileIndex(model);
-        if (files.main().isXml()
-                || model.files().keySet().stream()
-                        .flatMap(name -> files.find(name).stream())
-                        .noneMatch(SourceFile::isXml)) {
-            return List.of();
-        }
-        BlockFiles blocks = new BlockFiles(files);
-        Map<SourceFile, List<String>> controllers = new LinkedHashMap<>();
-        new ImportWalk(files::imported, blocks::parse).walk(files.main(), _ -> {}, controllers::put);
+        BlockFiles blocks = new BlockFiles(new FileIndex(model));
+        Map<SourceFile, List<String>> controllers = blocks.importedControllers();
         NameScan names = blocks.scanNames();
         List<ControllerUse> uses = new ArrayList<>();
         controllers.forEach((file, options) -> uses.add(of(file, new BlockOptions(options), names)));

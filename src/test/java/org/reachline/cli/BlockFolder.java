@@ -40,6 +40,11 @@ record BlockFolder(Path folder) implements TypeFiles {
     }
 
     @Override
+    public boolean isFound(String imported, XmlNode user) {
+        return false;
+    }
+
+    @Override
     public NameScope scopeOf(XmlNode user) {
         return new NameScope("", List.of());
     }

@@ -174,6 +174,18 @@ class BlockPackagesTest {
                 .isEqualTo(2);
     }
 
+    @Test
+    void aPackageOrGroupThatIsThereDoesNotHideAnOlderName() throws IOException {
+        limits(project.resolve("hoist"), "hoist", 1);
+        setter("Motor", "util", "1").write(Files.createDirectories(project.resolve("util")), "fbt");
+        Files.writeString(project.resolve("hoist/Other.gcf"), """
+                <GlobalConstants Name="Other"><CompilerInfo packageName="hoist"/><GlobalConstants>
+                <VarDeclaration Name="LOW" Type="INT" InitialValue="1"/></GlobalConstants></GlobalConstants>""");
+
+        assertThat(commands.holds("AX Top.N == 2", reader("TWICE", "hoist", "util::*", "hoist::Other::*")))
+                .isTrue();
+    }
+
     private Path reader(String constant, String own, String... imports) throws IOException {
         return new BlockXml("Top")
                 .inPackage(own, imports)

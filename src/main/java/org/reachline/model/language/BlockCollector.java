@@ -83,6 +83,13 @@ final class BlockCollector {
             return;
         }
         List<Path> files = search.constantFiles(root);
+        for (String imported : NameScope.of(root).importedWhole()) {
+            if (!files.isEmpty()
+                    && search.finds(imported, Path.of(root.location().file()))) {
+                links.put(
+                        BlockFiles.linkOfImport(root, imported), root.location().file());
+            }
+        }
         for (int index = 0; index < files.size(); index++) {
             try {
                 link(BlockFiles.linkOfConstants(root, index), files.get(index));

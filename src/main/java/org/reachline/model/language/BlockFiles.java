@@ -58,6 +58,11 @@ final class BlockFiles implements TypeFiles {
         return user.location().file() + "<constants " + number + ">";
     }
 
+    /** Returns the key of a link that says that a package or group, which the file of an element imports whole, was found. It leads back to that file. */
+    static String linkOfImport(XmlNode user, String imported) {
+        return user.location().file() + "<import " + imported + ">";
+    }
+
     /** Parses one of the model's texts, and keeps it to see what it names in the controllers. */
     List<Statement> parse(String file, byte[] text) {
         texts.put(file, text);
@@ -141,6 +146,11 @@ final class BlockFiles implements TypeFiles {
                 .takeWhile(Objects::nonNull)
                 .toList();
         return rootsOf((linked.isEmpty() ? named(BlockTypeSearch.CONSTANTS) : linked).stream());
+    }
+
+    @Override
+    public boolean isFound(String imported, XmlNode user) {
+        return sources.links().containsKey(linkOfImport(user, imported));
     }
 
     @Override

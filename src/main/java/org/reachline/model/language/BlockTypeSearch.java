@@ -193,6 +193,16 @@ final class BlockTypeSearch {
                 .toList();
     }
 
+    /** Whether some file is of a package, or is a group of constants, with this full name. */
+    boolean finds(String imported, Path user) {
+        return placesFor(user)
+                .flatMap(place -> place.values().stream())
+                .flatMap(file -> rootOf(file).stream())
+                .anyMatch(root -> NameScope.of(root).own().equals(imported)
+                        || (root.tag().equals("GlobalConstants")
+                                && NameScope.of(root).qualify(root.get("Name")).equals(imported)));
+    }
+
     /** Returns the parts of an element that may name a constant. */
     private static Stream<String> texts(XmlNode element) {
         return Stream.concat(

@@ -11,6 +11,9 @@ public interface TypeFiles {
     /** Returns the roots of the files whose global constants the file of an element may name. */
     List<XmlNode> constantsFor(XmlNode user);
 
+    /** Whether a package or group that the file of an element imports whole is known to exist, even if the model uses none of its files. */
+    boolean isFound(String imported, XmlNode user);
+
     /** Returns what names mean in the file of an element. */
     NameScope scopeOf(XmlNode user);
 }

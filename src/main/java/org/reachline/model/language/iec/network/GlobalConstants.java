@@ -57,10 +57,10 @@ final class GlobalConstants {
     }
 
     /** A group that is imported whole comes before an older name, and its file may have been forgotten. */
-    private static void requireImportedGroups(
-            Constant older, NameScope scope, Collection<Constant> found, XmlNode user) {
+    private void requireImportedGroups(Constant older, NameScope scope, Collection<Constant> found, XmlNode user) {
         for (String imported : scope.importedWhole()) {
             if (!imported.equals(scope.own())
+                    && !types.isFound(imported, user)
                     && found.stream().noneMatch(constant -> constant.inGroup().startsWith(imported + "::"))) {
                 throw user.error(
                         "%s may be a constant of the import %s::*, whose file may be missing; add its library, or write %s"

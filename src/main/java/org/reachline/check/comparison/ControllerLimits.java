@@ -1,8 +1,11 @@
 package org.reachline.check.comparison;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,6 +13,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
@@ -59,7 +63,7 @@ final class ControllerLimits {
                                 .anyMatch(after -> areAlike(before, after, stored)));
     }
 
-    /** Of the renamed variables without places, inputs are paired by their order. Nothing tells the others apart, so their ranges must agree. */
+    /** Of the renamed variables without places, inputs are paired by their order. Only their own names tell the others apart, as when their block is renamed. */
     private static boolean areAlike(
             ControllerSettings before,
             ControllerSettings after,
@@ -67,22 +71,32 @@ final class ControllerLimits {
         MapDifference<String, Values> variables = Maps.difference(before.variables(), after.variables());
         Map<String, Values> gone = variables.entriesOnlyOnLeft();
         Map<String, Values> added = variables.entriesOnlyOnRight();
-        List<Values> unstored = without(gone, stored.getOrDefault(before, Set.of()));
+        Map<String, Values> was = without(gone, stored.getOrDefault(before, Set.of()));
+        Map<String, Values> is = without(added, stored.getOrDefault(after, Set.of()));
+        boolean keepNames = Iterables.elementsEqual(
+                Iterables.transform(was.keySet(), ControllerLimits::ownName),
+                Iterables.transform(is.keySet(), ControllerLimits::ownName));
         return variables.entriesDiffering().isEmpty()
                 && (Stream.concat(gone.values().stream(), added.values().stream())
                                 .allMatch(values -> values.range() == null)
                         || (HashMultiset.create(gone.values()).equals(HashMultiset.create(added.values()))
-                                && unstored.equals(without(added, stored.getOrDefault(after, Set.of())))
-                                && unstored.stream()
-                                                .filter(values -> !values.isInput())
-                                                .distinct()
-                                                .count()
-                                        <= 1));
+                                && Iterables.elementsEqual(was.values(), is.values())
+                                && namesakesAgree(was, keepNames ? ControllerLimits::ownName : _ -> "")));
     }
 
-    private static List<Values> without(Map<String, Values> variables, Set<String> names) {
-        return List.copyOf(
-                Maps.filterKeys(variables, name -> !names.contains(name)).values());
+    private static boolean namesakesAgree(Map<String, Values> variables, UnaryOperator<String> nameOf) {
+        SetMultimap<String, Values> byName = HashMultimap.create();
+        Maps.filterValues(variables, values -> !values.isInput())
+                .forEach((path, values) -> byName.put(nameOf.apply(path), values));
+        return byName.size() == byName.keySet().size();
+    }
+
+    private static String ownName(String path) {
+        return path.substring(path.lastIndexOf('.') + 1);
+    }
+
+    private static Map<String, Values> without(Map<String, Values> variables, Set<String> names) {
+        return Maps.filterKeys(variables, name -> !names.contains(name));
     }
 
     private void compare(String prefix, String variable, Values before, @Nullable Values after, String where) {

@@ -76,6 +76,34 @@ final class ControllerRangesTest extends WithGate {
                 .isEmpty();
     }
 
+    @Test
+    void aBlockWithScratchVariablesMayBeRenamed() {
+        assertThat(weakened(withScratch("tally", 4), withScratch("parts", 4))).isEmpty();
+        assertThat(weakened(withScratch("tally", 4), withScratch("parts", 5))).isNotEmpty();
+    }
+
+    private static Sources withScratch(String instance, int greatest) {
+        String block = BLOCK.formatted("Tally")
+                .replace("A := (A + 1) MOD 3; B := (B + 1) MOD 2;", "B := A + 1; A := B MOD 3;")
+                .replace("</InternalVars>", "<VarDeclaration Name=\"spare\" Type=\"INT\"/></InternalVars>");
+        String counter = """
+                <FBType Name="Counter"><InterfaceList><EventInputs><Event Name="PART"/></EventInputs></InterfaceList>
+                <FBNetwork><FB Name="%1$s" Type="Tally"/>
+                <EventConnections><Connection Source="PART" Destination="%1$s.PART"/></EventConnections></FBNetwork></FBType>
+                """.formatted(instance);
+        String model = """
+                import "Counter.fbt" with range "%1$s.A=0..3", range "%1$s.B=0..%2$s"
+                module Feeder { output event seen = feed  place gap = 1  transition feed : gap[1, 1] -> gap }
+                configuration Line { instance feeder : Feeder  instance plc : Counter  connect feeder.seen -> plc.PART }
+                """.formatted(instance, greatest);
+        return new Sources(
+                "main.tnces",
+                Map.of(
+                        "main.tnces", model.getBytes(UTF_8),
+                        "Counter.fbt", counter.getBytes(UTF_8),
+                        "Tally.fbt", block.getBytes(UTF_8)));
+    }
+
     private List<String> weakened(Sources revised, String... accepted) {
         return weakened(files(MODEL, BLOCK), revised, accepted);
     }

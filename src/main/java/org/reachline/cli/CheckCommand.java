@@ -50,7 +50,7 @@ final class CheckCommand implements Callable<Integer> {
         Sources old = revisions.old(models);
         checkArgument(old != null || !reporting.newOnly(), "--new-only needs --against");
         try (Checks checks = venue.open(options, old)) {
-            List<Variant> variants = revisions.variants(models, checks::collect);
+            List<Variant> variants = revisions.variants(models, old, checks::collect);
             if (revisions.sweeps()) {
                 reporting.asSweep(variants);
             }

@@ -52,7 +52,7 @@ final class SubmitCommand implements Callable<Integer> {
         CheckOptions options = flags.options();
         List<Path> models = revisions.files(spec.commandLine().getErr());
         Sources old = revisions.old(models);
-        List<Variant> variants = revisions.variants(models, Sources::collectUpToFault);
+        List<Variant> variants = revisions.variants(models, old, Sources::collectUpToFault);
         try (ClusterClient client = connection.open();
                 Submitter submitter = new Submitter(client, options, old)) {
             List<CompletableFuture<Result>> receipts =

@@ -1,5 +1,7 @@
 package org.reachline.check.comparison;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
@@ -8,6 +10,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -43,6 +46,7 @@ final class ControllerLimits {
                     .forEach((name, values) -> compare(
                             one.prefix(), name, values, one.after().variables().get(name), one.where()));
             compare(one);
+            compareReplacedInputs(one);
         }
     }
 
@@ -125,6 +129,26 @@ final class ControllerLimits {
                     prefix + RuntimeFault.Kind.TOO_MANY_VALUES.invariant,
                     where);
         }
+    }
+
+    /** An input that is gone may live on under a new name, and must then keep its values. */
+    private void compareReplacedInputs(Succession one) {
+        MapDifference<String, Cell.Range> inputs =
+                Maps.difference(rangesOfInputs(one.before()), rangesOfInputs(one.after()));
+        Collection<Cell.Range> added = inputs.entriesOnlyOnRight().values();
+        inputs.entriesOnlyOnLeft().forEach((input, was) -> {
+            if (!added.isEmpty() && added.stream().noneMatch(is -> encloses(is, was))) {
+                String name = one.prefix() + input;
+                losses.add(new Loss(
+                        "input " + name + " is gone, and no new input takes all its values", name, one.where(), null));
+            }
+        });
+    }
+
+    private static Map<String, Cell.Range> rangesOfInputs(ControllerSettings settings) {
+        return Maps.transformValues(
+                Maps.filterValues(settings.variables(), values -> values.isInput() && values.range() != null),
+                values -> requireNonNull(values.range()));
     }
 
     private void lose(String statement, String name, String invariant, String where) {

@@ -77,12 +77,15 @@ public final class Revisions {
     private BlockFlags blocks;
 
     /** Returns a model's files together with those that every model is to have. */
-    private Sources complete(Sources model, Map<String, String> values) {
+    private Sources complete(Sources model, Map<String, String> values, @Nullable Sources old) {
+        List<String> options =
+                old == null ? blocks.options() : OldModel.optionsForRevision(model, old, blocks.options());
         Sources asked = accepted.isEmpty() && only.isEmpty()
                 ? model
                 : model.asking(model.asked().accepting(accepted).confinedTo(only));
-        return ignoredTools.addTo(
-                knownByName.addTo(formulas.addTo(blocks.addTo(asked))).setting(values));
+        return ignoredTools.addTo(knownByName
+                .addTo(formulas.addTo(asked.withBlockOptions(options)))
+                .setting(values));
     }
 
     /** Whether each model is checked under several values of its constants. */
@@ -95,7 +98,8 @@ public final class Revisions {
     }
 
     /** Returns what is to be checked of some models, in order. */
-    public List<Variant> variants(List<Path> files, BiFunction<Path, Libraries, Sources> collector) {
+    public List<Variant> variants(
+            List<Path> files, @Nullable Sources old, BiFunction<Path, Libraries, Sources> collector) {
         Function<Path, Libraries> libraries = against == null
                 ? _ -> new Libraries(blocks.libraries())
                 : new ComparedLibraries(against, blocks.libraries())::ofRevision;
@@ -106,7 +110,7 @@ public final class Revisions {
                         .flatMap(file -> sweep(file, Suppliers.memoize(() -> reader.apply(file))).stream())
                         .toList()
                 : files.stream()
-                        .map(file -> new Variant(file, Map.of(), () -> complete(reader.apply(file), values)))
+                        .map(file -> new Variant(file, Map.of(), () -> complete(reader.apply(file), values, old)))
                         .toList();
     }
 
@@ -115,7 +119,7 @@ public final class Revisions {
         Set<String> varied = Set.copyOf(constants.varied());
         return constants.combinations(model).stream()
                 .map(values -> new Variant(
-                        file, Maps.filterKeys(values, varied::contains), () -> complete(model.get(), values)))
+                        file, Maps.filterKeys(values, varied::contains), () -> complete(model.get(), values, null)))
                 .toList();
     }
 
@@ -147,7 +151,7 @@ public final class Revisions {
         // Types that cannot be told apart are refused before anything is checked.
         revisions.forEach(libraries::ofRevision);
         Sources files = libraries.collectOld(revisions);
-        Sources old = OldModel.askedLike(complete(files, constants.values()), files);
+        Sources old = OldModel.askedLike(complete(files, constants.values(), null), files);
         var _ = ModelReader.parse(old);
         return old;
     }

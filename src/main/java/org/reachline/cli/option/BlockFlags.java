@@ -65,7 +65,7 @@ public final class BlockFlags {
         return model.withBlockOptions(options());
     }
 
-    private List<String> options() {
+    public List<String> options() {
         return Stream.of(
                         lines(BlockOptions.Kind.APPLICATION, Stream.ofNullable(application)),
                         lines(BlockOptions.Kind.RANGE, ranges.stream()),

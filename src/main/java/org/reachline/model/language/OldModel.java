@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.reachline.model.language.diagnostic.ModelException;
 
 /** Asks of an old model what is asked of its revision, so that their results can be compared. */
 public final class OldModel {
@@ -19,7 +20,7 @@ public final class OldModel {
 
     /**
      * Gives it the revision's formulas, ignored tools, and those options for function blocks and constants that it has. Its own questions come first. May throw
-     * {@link org.reachline.model.language.diagnostic.ModelException} if it is invalid.
+     * {@link ModelException} if it is invalid.
      */
     public static Sources askedLike(Sources revision, Sources old) {
         return withKnownConstants(withFormulas(revision, old), revision.asked().settings())
@@ -32,6 +33,20 @@ public final class OldModel {
                         .flatMap(model -> model.asked().ignoreToolData().stream())
                         .distinct()
                         .toList());
+    }
+
+    /** Returns the options for function blocks without those that only the old model can take. One that neither knows stays, and is refused. */
+    public static List<String> optionsForRevision(Sources revision, Sources old, List<String> lines) {
+        try {
+            List<String> own = ControllerSettings.optionsFor(revision, lines);
+            return lines.stream()
+                    .filter(line ->
+                            own.contains(line) || !old.asked().blockOptions().contains(line))
+                    .toList();
+        } catch (ModelException _) {
+            // Reading the revision says what is wrong with it.
+            return lines;
+        }
     }
 
     private static Sources withFormulas(Sources revision, Sources old) {

@@ -1,7 +1,6 @@
 package org.reachline.check.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.Maps;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +10,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 import org.reachline.testing.KnownIssue;
@@ -112,15 +110,16 @@ final class ControllersAloneTest extends WithGate {
     }
 
     @Test
-    @KnownIssue(
-            because = "the revision gets every --range, even one that only the old model needs",
-            failsWith = "there is no variable 'K'")
-    void aRevisionMayDropAnInputWithARange() {
-        List<String> options = List.of("range K=0..3");
-        Sources old = files("Logic.fbt", LOGIC.formatted("", INPUT, "")).withBlockOptions(options);
-        Sources revision = files("Logic.fbt", LOGIC.formatted("", "", "")).withBlockOptions(options);
+    void aNewInputThatMayReplaceAnOldOneMustTakeItsValues() {
+        Sources old = files("Logic.fbt", LOGIC.formatted("", INPUT, "")).withBlockOptions(List.of("range K=0..3"));
+        Sources renamed = files("Logic.fbt", LOGIC.formatted("", INPUT.replace("\"K\"", "\"L\""), ""));
 
-        assertThatCode(() -> ModelReader.parse(revision.withAgainst(old))).doesNotThrowAnyException();
+        assertThat(weakened(old, renamed.withBlockOptions(List.of("range L=0..4"))))
+                .isEmpty();
+        assertThat(weakened(old, renamed.withBlockOptions(List.of("range L=0..2"))))
+                .singleElement()
+                .asString()
+                .contains("K is gone, and no new input takes all its values");
     }
 
     @Test

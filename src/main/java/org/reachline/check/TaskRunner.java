@@ -67,8 +67,13 @@ public interface TaskRunner {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 
-    /** Has later checks of a model do without its deciders, since one of their proofs was wrong. Completes once that is stored. */
-    default CompletableFuture<Void> distrustProofs(ParsedModel model) {
+    /** Tells whether the store has a {@link #noteContradiction contradiction} about any model. That costs less than to ask about one. */
+    default CompletableFuture<Boolean> knowsOfContradictions() {
+        return CompletableFuture.completedFuture(false);
+    }
+
+    /** Has later checks of a model do without its deciders, and begin with some real runs. Completes once that is stored. */
+    default CompletableFuture<Void> noteContradiction(ParsedModel model, Decisions runs) {
         return CompletableFuture.completedFuture(null);
     }
 

@@ -106,11 +106,11 @@ public record Decisions(
         return (int) board.open().stream().filter(board.questions()::isRequired).count();
     }
 
-    /** Returns those that decide nothing, and make a board trust no proof. */
-    public static Decisions distrusting(ModelQuestions questions) {
-        Board board = new Board(questions);
-        board.distrustDeciders();
-        return of(board);
+    /** Returns only the failures that have their runs, which make a board trust no proof. */
+    public Decisions onlyRuns() {
+        Map<Integer, Ruling> runs = new TreeMap<>(
+                Maps.filterValues(rulings, ruling -> ruling instanceof Ruling.Failed && !lacksTrace(ruling)));
+        return new Decisions(questions, runs, List.of(), Map.of(), Map.of(), open, true, null);
     }
 
     /** The findings get the room first. */

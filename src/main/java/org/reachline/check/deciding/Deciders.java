@@ -82,22 +82,22 @@ public final class Deciders {
 
     /**
      * Returns all that the deciders have found of the same model before, wherever its files stood, if they ran to their ends. Of a model
-     * whose proofs are {@link #distrustProofs distrusted} it returns only that. May block.
+     * with a {@link #noteContradiction contradiction} it returns only the runs noted there. May block.
      */
     public Optional<Answer> stored(ParsedModel model, CheckOptions options) {
-        return options.reuse() ? stored(model, ModelBytes.of(model)) : Optional.empty();
+        return options.reuse() ? stored(ModelBytes.of(model)) : Optional.empty();
     }
 
     /** Does the same for a caller that has the model's {@link ModelBytes bytes}, and may reuse. */
-    public Optional<Answer> stored(ParsedModel model, byte[] identity) {
-        return stored(model, identity, this::generation);
+    public Optional<Answer> stored(byte[] identity) {
+        return stored(identity, this::generation);
     }
 
-    private Optional<Answer> stored(ParsedModel model, byte[] identity, Supplier<byte[]> generation) {
+    private Optional<Answer> stored(byte[] identity, Supplier<byte[]> generation) {
         return OptionalWork.attempt(
                 STORED,
                 () -> store.get(keyOf(CONTRADICTION, identity))
-                        .map(_ -> new Whole(0, Decisions.distrusting(new ModelQuestions(model))))
+                        .map(value -> new Whole(0, Cbor.read(value, Decisions.class)))
                         .or(() -> store.get(keyOf(DECISIONS, generation.get(), identity))
                                 .map(value -> Cbor.read(value, Whole.class)))
                         .map(whole ->
@@ -105,16 +105,22 @@ public final class Deciders {
     }
 
     /**
-     * Notes that a proof of this model was wrong. Later checks count it, since the deciders may give that proof again. Other models may
-     * share any of its proofs, so a new generation of stored proofs and decisions begins. May block.
+     * Notes that a proof or a count of this model was wrong. Later checks count it, since the deciders may give that proof again, and
+     * take the runs, since the count may be stored. Other models may share any of its proofs, so a new generation of stored proofs and decisions begins. May block.
      */
-    public void distrustProofs(ParsedModel model) {
+    public void noteContradiction(ParsedModel model, Decisions runs) {
         var _ = OptionalWork.run(STORED, () -> {
-            var _ = store.put(keyOf(CONTRADICTION, ModelBytes.of(model)), new byte[0]);
+            var _ = store.put(keyOf(CONTRADICTION, ModelBytes.of(model)), Cbor.write(runs));
             store.update(
                     keyOf(GENERATION),
                     _ -> Longs.toByteArray(ThreadLocalRandom.current().nextLong()));
         });
+    }
+
+    /** Whether any model has a {@link #noteContradiction contradiction}. May block. */
+    public boolean knowOfContradictions() {
+        return OptionalWork.attempt(STORED, () -> store.getLatest(keyOf(GENERATION)))
+                .isPresent();
     }
 
     private byte[] generation() {
@@ -177,7 +183,7 @@ public final class Deciders {
         if (!options.reuse()) {
             return Answer.of(run.decide(new ModelQuestions(model)), Source.PROVED);
         }
-        return stored(model, identity, generation).orElseGet(() -> {
+        return stored(identity, generation).orElseGet(() -> {
             Decisions found = run.decide(new ModelQuestions(model));
             if (run.isWhole()) {
                 Whole whole = new Whole(run.progress().cpuMillis() + run.savedMillis(), found);

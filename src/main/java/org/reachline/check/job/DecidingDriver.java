@@ -102,6 +102,9 @@ final class DecidingDriver implements Job {
 
     private volatile boolean ranOutOfHeap;
 
+    /** Is true until the store has denied it. */
+    private volatile boolean storeHasContradictions = true;
+
     // Only steps use the rest.
     private final Supplier<Board> board;
 
@@ -145,6 +148,9 @@ final class DecidingDriver implements Job {
         if (!mayDecide()) {
             startCount(false);
             return;
+        }
+        if (options.reuse()) {
+            var _ = runner.knowsOfContradictions().thenAccept(any -> storeHasContradictions = any);
         }
         if (isResumed()) {
             step(() -> deciders.recall(shownEarlier));
@@ -258,7 +264,7 @@ final class DecidingDriver implements Job {
                     || (!deciders.haveStarted()
                             && !isResumed()
                             && started.partial().isEmpty()
-                            && !mayRefuteStoredProofs(ended))) {
+                            && !mayContradictTheStore(ended))) {
                 finish(ended);
             } else {
                 step(() -> takeCount(ended));
@@ -273,11 +279,11 @@ final class DecidingDriver implements Job {
                 && board.get().ruling(question).orElse(null) instanceof Ruling.Passed;
     }
 
-    /** Only a finding can show that an earlier pass was false, so the count of a clean model is spared the look-up. */
-    private boolean mayRefuteStoredProofs(Result ended) {
+    /** Only a finding can show that an earlier pass was false, so the count of a clean model is spared the look-up, unless a run may have refuted it. */
+    private boolean mayContradictTheStore(Result ended) {
         return options.reuse()
                 && ended instanceof Result.Complete
-                && !Findings.of(ended).isEmpty();
+                && (!Findings.of(ended).isEmpty() || storeHasContradictions);
     }
 
     private void takeCount(Result ended) {
@@ -345,7 +351,7 @@ final class DecidingDriver implements Job {
             return;
         }
         deciders.takeInterim();
-        if (!deciders.areHeardOf() && !isResumed() && !soughtStoredProofs && mayRefuteStoredProofs(complete)) {
+        if (!deciders.areHeardOf() && !isResumed() && !soughtStoredProofs && mayContradictTheStore(complete)) {
             seekStoredProofs();
         } else {
             finishCounted(complete);
@@ -370,10 +376,10 @@ final class DecidingDriver implements Job {
                                 .result("a real run contradicts the count", null));
     }
 
-    /** A proof that this job has seen contradicted must not pass the same model in the next. */
+    /** A proof or a count that this job has seen contradicted must not pass the same model in the next. */
     private void finishJudged(Result last) {
         if (board.get().contradiction().isPresent() && options.reuse()) {
-            var _ = runner.distrustProofs(parsed)
+            var _ = runner.noteContradiction(parsed, Decisions.of(board.get()).onlyRuns())
                     .completeOnTimeout(null, STORE_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
                     .whenComplete((_, _) -> finish(last));
         } else {

@@ -187,9 +187,7 @@ public final class ClusterRunner implements TaskRunner {
 
     private TaskRun decideUnlessStored(ParsedModel model, byte[] task, TaskSpec spec) {
         RequestedRun request = new RequestedRun(requests, open);
-        lookups.execute(() -> (spec.options().reuse()
-                        ? planner.deciders().stored(model, task)
-                        : Optional.<Answer>empty())
+        lookups.execute(() -> (spec.options().reuse() ? planner.deciders().stored(task) : Optional.<Answer>empty())
                 .ifPresentOrElse(
                         request.answer()::complete,
                         () -> request.ask(spec, reply -> request.answer().complete(answerOf(reply)), lookups)));
@@ -234,8 +232,13 @@ public final class ClusterRunner implements TaskRunner {
     }
 
     @Override
-    public CompletableFuture<Void> distrustProofs(ParsedModel model) {
-        return CompletableFuture.runAsync(() -> planner.deciders().distrustProofs(model), lookups);
+    public CompletableFuture<Boolean> knowsOfContradictions() {
+        return CompletableFuture.supplyAsync(planner.deciders()::knowOfContradictions, lookups);
+    }
+
+    @Override
+    public CompletableFuture<Void> noteContradiction(ParsedModel model, Decisions runs) {
+        return CompletableFuture.runAsync(() -> planner.deciders().noteContradiction(model, runs), lookups);
     }
 
     VerdictLog verdictLog() {

@@ -390,6 +390,31 @@ class DecidingDriverTest {
     }
 
     @Test
+    void aCountThatARunHasContradictedNeverPassesItsModelAgain() {
+        ScriptedRunner counts = new ScriptedRunner(
+                0,
+                task -> ExchangedClaimsTest.judged(task)
+                        .withVerdicts(Lists.transform(task.claims(), _ -> new Verdict(true, BigInteger.TEN, null))));
+        TaskRunner wrong = (task, options) -> {
+            TaskRun run = counts.start(task, options);
+            counts.answerAll(_ -> true);
+            return run;
+        };
+        var _ = start(LATE, VERDICTS_ONLY, Duration.ofDays(1), store, wrong, LATE_RUN)
+                .result()
+                .join();
+
+        for (CheckOptions again : List.of(VERDICTS_ONLY, CheckOptions.DEFAULT)) {
+            assertThat(Findings.of(start(LATE, again, Duration.ofDays(1), store, wrong, LATE_RUN)
+                            .result()
+                            .join()))
+                    .extracting(Finding::name)
+                    .containsExactly("press.back in Day");
+        }
+        assertThat(Defects.drain()).isNotEmpty();
+    }
+
+    @Test
     void aSmallModelDoesNotWaitForItsDeciders() {
         assertThat(check(Models.PUSHER, VERDICTS_ONLY, ENDLESS).status()).isEqualTo(Status.COMPLETE);
     }
@@ -778,6 +803,21 @@ class DecidingDriverTest {
                         options,
                         List.of(new Assignment.Member(LocalExplorer.SELF, 1)),
                         ThreadPools.SHARED);
+            }
+
+            @Override
+            public CompletableFuture<Optional<Answer>> storedDecisions(ParsedModel model, CheckOptions options) {
+                return CompletableFuture.completedFuture(deciders.stored(model, options));
+            }
+
+            @Override
+            public CompletableFuture<Boolean> knowsOfContradictions() {
+                return CompletableFuture.completedFuture(deciders.knowOfContradictions());
+            }
+
+            @Override
+            public CompletableFuture<Void> noteContradiction(ParsedModel model, Decisions runs) {
+                return CompletableFuture.runAsync(() -> deciders.noteContradiction(model, runs), Runnable::run);
             }
 
             @Override

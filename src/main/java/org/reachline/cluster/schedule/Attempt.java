@@ -23,6 +23,7 @@ final class Attempt {
     final long number;
     final ScheduledJob payer;
     final long startedMillis;
+    final HandOver handOver = new HandOver();
     long savedMillis;
 
     /** For how long its run had waited for cores. */

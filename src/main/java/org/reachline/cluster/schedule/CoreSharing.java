@@ -239,7 +239,11 @@ final class CoreSharing {
         } else if (change.cores() == 0) {
             attempts.suspend(attempt);
         } else if (change.cores() < attempt.cores()) {
-            attempts.resize(attempt, Placement.shrunk(attempt.seats(), change.cores(), fleet.shield));
+            if (fleet.local
+                    || !change.demand().needed()
+                    || attempt.handOver.isDue(attempt, change.cores(), nowMillis)) {
+                attempts.resize(attempt, Placement.shrunk(attempt.seats(), change.cores(), fleet.shield));
+            }
         } else {
             attempts.resize(attempt, Placement.grown(run, attempt.seats(), change.cores(), allowed));
             if (Placement.gainsFromOtherBuild(attempt, change.cores(), allowed)) {

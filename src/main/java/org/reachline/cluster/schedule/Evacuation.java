@@ -8,7 +8,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the nodes that are slow, and moves the work off them and off those that are being stopped. Such nodes still answer, so a
  * search loses nothing: it hands its states over in place, or goes on elsewhere from a checkpoint that it takes now. The other members keep their tables.
- * Only a node that barely runs, or a slow one in a large group, is not waited for.
+ * Only a node that barely runs, or a slow one in a large group, is not waited for. A search bears a slow spell until that has cost it about what a
+ * {@link HandOver} would.
  * Searches also leave a node whose disk is full, if others have room.
  */
 final class Evacuation {
@@ -25,6 +26,12 @@ final class Evacuation {
 
     /** So many nodes make the shards of one again sooner than a slow one saves them. */
     private static final int LEAST_NODES_TO_DROP_ONE = 16;
+
+    /** A slow member of a large group still hands its states over if the usual one would take less than this. */
+    private static final long LEAST_MILLIS_TO_DROP = 2_000;
+
+    /** All members share the work of a restart, where one does that of a hand-over. */
+    private static final int HAND_OVER_PER_RESTART = 2;
 
     /** A younger composition starts again as quickly as it hands its count over. */
     private static final long LEAST_COMPOSED_MILLIS = 5_000;
@@ -113,10 +120,25 @@ final class Evacuation {
 
     private void moveOff(WorkerHost host, Attempt attempt, long nowMillis) {
         Run run = attempt.run;
-        if (barelyRuns(host)
-                && attempt.progress.phase() == Progress.Phase.SEARCHING
+        Progress.Phase phase = attempt.progress.phase();
+        boolean dropsIt = !host.leaving()
+                && phase == Progress.Phase.SEARCHING
+                && !attempt.maySpill
+                && attempt.seats().size() >= LEAST_NODES_TO_DROP_ONE
+                && attempt.progress.states() > run.statesLeftBehind;
+        boolean inPlace = !host.equals(attempt.coordinator())
+                && phase != Progress.Phase.COUNTING
+                && phase != Progress.Phase.JUDGING
+                && run.spread() == 0
+                && !(dropsIt && HandOver.millisOf(attempt) >= LEAST_MILLIS_TO_DROP);
+        boolean givesItUp = barelyRuns(host)
+                && phase == Progress.Phase.SEARCHING
                 && nowMillis - Math.max(attempt.startedMillis, attempt.savedMillis) < MOST_MILLIS_TO_REPEAT
-                && attempt.progress.states() > run.statesLeftBehind) {
+                && attempt.progress.states() > run.statesLeftBehind;
+        if (!host.leaving() && mayPass(host, attempt, inPlace && !givesItUp, nowMillis)) {
+            return;
+        }
+        if (givesItUp) {
             run.statesLeftBehind = attempt.progress.states();
             restart(attempt, false);
             return;
@@ -124,20 +146,14 @@ final class Evacuation {
         if (attempt.suspended()) {
             return;
         }
-        Progress.Phase phase = attempt.progress.phase();
-        boolean statesCanMove = phase != Progress.Phase.COUNTING && phase != Progress.Phase.JUDGING;
-        if (!host.equals(attempt.coordinator()) && statesCanMove && run.spread() == 0) {
+        if (inPlace) {
             replace(host, attempt, nowMillis);
         } else if (phase == Progress.Phase.SEARCHING && !attempt.guest) {
             if (!host.leaving() && isBorne(host, attempt, nowMillis)) {
                 return;
             }
-            boolean cheaperToRepair = !host.leaving()
-                    && !attempt.maySpill
-                    && attempt.seats().size() >= LEAST_NODES_TO_DROP_ONE
-                    && attempt.progress.states() > run.statesLeftBehind;
-            run.statesLeftBehind = cheaperToRepair ? attempt.progress.states() : run.statesLeftBehind;
-            restart(attempt, !cheaperToRepair);
+            run.statesLeftBehind = dropsIt ? attempt.progress.states() : run.statesLeftBehind;
+            restart(attempt, !dropsIt);
         } else if (host.leaving() || (!run.leftASlowNode && worthLeaving(host, attempt, nowMillis))) {
             // Other phases lose some of their work. Nodes that are slow in turn must not keep a run from ending, so it
             // does so
@@ -148,6 +164,16 @@ final class Evacuation {
                     : !run.composes() && attempt.progress.states() > 0 && phase != Progress.Phase.TRACING;
             restart(attempt, !attempt.guest && worthSaving);
         }
+    }
+
+    /** Whether a slow spell has so far cost a search less than leaving the node would. Most spells end before that. */
+    private static boolean mayPass(WorkerHost host, Attempt attempt, boolean inPlace, long nowMillis) {
+        int factor = inPlace || host.relativeSpeed >= BEARABLE_FROM ? 1 : HAND_OVER_PER_RESTART;
+        return factor * delayMillis(host, nowMillis) < (double) HandOver.millisOf(attempt);
+    }
+
+    private static double delayMillis(WorkerHost host, long nowMillis) {
+        return (1 - host.relativeSpeed) * (double) (nowMillis - host.slowSinceMillis);
     }
 
     /** Where members are slow in turn, a group that dropped each at once would do little but repair. */
@@ -186,8 +212,8 @@ final class Evacuation {
 
     /** Most slow spells pass within seconds. So work is given up only once the spell has cost a good part of what doing it again would. */
     private static boolean worthLeaving(WorkerHost host, Attempt attempt, long nowMillis) {
-        double delayMillis = (1 - host.relativeSpeed) * (double) (nowMillis - host.slowSinceMillis);
-        return LOST_WORK_PER_DELAY * delayMillis >= (double) (host.slowSinceMillis - attempt.unsavedSinceMillis);
+        return LOST_WORK_PER_DELAY * delayMillis(host, nowMillis)
+                >= (double) (host.slowSinceMillis - attempt.unsavedSinceMillis);
     }
 
     /** Ends an attempt. Its run keeps its claim to as many cores. */

@@ -32,6 +32,61 @@ class EvacuationTest {
         assertThat(cluster.attempts.getLast().spec.members().getFirst().peer()).isEqualTo(slow.peer);
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, 0, 0.2, 6", "6, 0, 0.38, 14", "6, 4, 0.38, 14", "6, 0, 0.05, 3", "22, 0, 0.2, 4", "22, 0, 0.38, 14"
+    })
+    void aSearchWithManyStatesIsNotStoppedForAShortSlowSpell(int nodes, int spread, double speed, int seconds) {
+        Simulation group = Simulation.settled(nodes);
+        SimulatedAttempt attempt = startLarge(group, spread);
+        int moves = attempt.group.moves;
+        SimulatedNode slow = memberBeside(group, attempt);
+
+        setSpeed(slow, speed);
+        group.time.pass(seconds * 1_000L);
+        setSpeed(slow, 1);
+        group.time.pass(10_000);
+
+        assertThat(attempt.running()).isTrue();
+        assertThat(attempt.group.moves).isEqualTo(moves);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 0.2, 1", "22, 0.2, 2", "22, 0.38, 2"})
+    void aSearchWithManyStatesLeavesAMemberThatStaysSlow(int nodes, double speed, int attempts) {
+        Simulation group = Simulation.settled(nodes);
+        SimulatedNode slow = memberBeside(group, startLarge(group, 0));
+
+        setSpeed(slow, speed);
+        group.time.pass(45_000);
+
+        assertThat(group.attempts).hasSize(attempts);
+        assertThat(group.attempts.getLast().group.members()).doesNotContain(slow.life());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "100, 1"})
+    void aSearchWithManyStatesGivesUpOneCoreOnlyForALongTask(int cpuSeconds, int moves) {
+        SimulatedAttempt search = startLarge(cluster, 0);
+        int movesBefore = search.group.moves;
+
+        cluster.submit(
+                "ann",
+                options(0),
+                List.of(SimulatedTask.composition(1, cpuSeconds).forecast(1)));
+        cluster.time.pass(3_000);
+        assertThat(cluster.attempts).as("the task does not wait").hasSize(2);
+        cluster.time.pass(35_000);
+
+        assertThat(search.group.moves - movesBefore).isEqualTo(moves);
+    }
+
+    /** Each member comes to hold about half a gigabyte. */
+    private static SimulatedAttempt startLarge(Simulation group, int spread) {
+        group.submit("ann", options(spread), List.of(SimulatedTask.of(0, 1e10).withBytesPerState(7)));
+        group.time.pass(100_000);
+        return group.attempts.getLast();
+    }
+
     @Test
     void aTaskGoesToTheFreeNodeWithTheQuickestMemory() {
         SimulatedNode usual = nodeOfAComposition(0);
@@ -211,6 +266,10 @@ class EvacuationTest {
     }
 
     private SimulatedNode memberBeside(SimulatedAttempt attempt) {
+        return memberBeside(cluster, attempt);
+    }
+
+    private static SimulatedNode memberBeside(Simulation cluster, SimulatedAttempt attempt) {
         return cluster.nodes.stream()
                 .filter(node -> attempt.group.members().contains(node.life()))
                 .filter(node ->

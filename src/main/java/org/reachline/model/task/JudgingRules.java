@@ -14,5 +14,5 @@ import org.reachline.platform.store.Release;
  * @param comparison bears on what a result says of an old model
  */
 public record JudgingRules(int engines, int pnmlReader, int comparison) {
-    public static final JudgingRules CURRENT = new JudgingRules(Release.ENGINE_RULES, 4, 8);
+    public static final JudgingRules CURRENT = new JudgingRules(Release.ENGINE_RULES, 4, 9);
 }

@@ -18,7 +18,7 @@ public final class Release {
      * The number of the rules by which models are read and judged. Raise it when a wrong pass or a wrong count is mended. Every
      * stored value and checkpoint carries it, so none of those from before is used again.
      */
-    public static final int ENGINE_RULES = 8;
+    public static final int ENGINE_RULES = 9;
 
     private static final Supplier<String> VERSION = Suppliers.memoize(Release::read);
 

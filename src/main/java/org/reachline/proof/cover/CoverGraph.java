@@ -2,7 +2,6 @@ package org.reachline.proof.cover;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Formula;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
 
 /**
@@ -36,8 +36,10 @@ final class CoverGraph {
     private final ClockPlaces clocks;
     private final List<CoverMove> moves = new ArrayList<>();
     private final @Nullable ModeStepper[] steppers;
+    private final @Nullable ModeFormulas[] formulas;
     private final int factCount;
     private final long[] candidate;
+    private final int[] tokens;
 
     private int size;
     private long[] packed;
@@ -68,6 +70,8 @@ final class CoverGraph {
         memory = meter.memory;
         fields = new MarkingFields(net);
         steppers = new ModeStepper[net.modes().size()];
+        formulas = new ModeFormulas[steppers.length];
+        tokens = new int[net.placeCount()];
         factCount = net.modes().getFirst().facts().size();
         candidate = new long[fields.words];
         packed = memory.newLongs((long) FIRST_CAPACITY * fields.words);
@@ -93,9 +97,13 @@ final class CoverGraph {
     }
 
     CoverRun.Visit visit(int marking) {
-        int[] tokens = new int[net.placeCount()];
+        return new CoverRun.Visit(mode(marking), unpack(marking).clone());
+    }
+
+    /** The array is reused. */
+    private int[] unpack(int marking) {
         fields.unpack(packed, marking * fields.words, tokens);
-        return new CoverRun.Visit(mode(marking), tokens);
+        return tokens;
     }
 
     boolean isImpossible(int marking) {
@@ -113,9 +121,7 @@ final class CoverGraph {
 
     /** Works out a formula that is none of the net's facts. */
     boolean holds(Formula formula, int marking) {
-        int[] tokens = stepperOf(mode(marking)).marking;
-        fields.unpack(packed, marking * fields.words, tokens);
-        return formula.holds(tokens);
+        return formula.holds(unpack(marking));
     }
 
     BitSet factsOf(int marking) {
@@ -154,17 +160,11 @@ final class CoverGraph {
 
     /** Returns the assumptions that an edge breaks. */
     List<WrongArrival> breachesOf(int source, int edge) {
-        ModeStepper stepper = stepperOf(mode(source));
-        fields.unpack(packed, source * fields.words, stepper.marking);
-        return breaches(move(edge), stepper);
-    }
-
-    private static List<WrongArrival> breaches(CoverMove move, ModeStepper stepper) {
-        List<WrongArrival> breaches = new ArrayList<>(0);
-        for (int port : move.assumedPorts()) {
-            CoverMode.Arrivals assumption =
-                    requireNonNull(stepper.moves.mode.ports().get(port).assumption());
-            BitSet values = assumption.valuesIn(stepper.marking);
+        List<WrongArrival> breaches = new ArrayList<>();
+        for (int port : move(edge).assumedPorts()) {
+            CoverMode.Arrivals assumption = requireNonNull(
+                    net.modes().get(mode(source)).ports().get(port).assumption());
+            BitSet values = assumption.valuesIn(unpack(source));
             if (!assumption.allowed().contains(values)) {
                 breaches.add(new WrongArrival(port, values));
             }
@@ -190,7 +190,7 @@ final class CoverGraph {
             for (int index = 0; index < gains.length; index += 2) {
                 if ((long) fields.tokens(packed, at, gains[index]) + gains[index + 1]
                         > net.tokenLimits().get(gains[index])) {
-                    throw CoverSearch.tooLarge();
+                    throw new NoVerdictException(NoVerdictException.Reason.TOKEN_OVERFLOW, "a counter runs away");
                 }
             }
             for (int word = 0; word < candidate.length; word++) {
@@ -212,7 +212,7 @@ final class CoverGraph {
         int slot = slotOf(words, 0);
         if (slots[slot] == 0) {
             System.arraycopy(words, 0, packed, size * words.length, words.length);
-            describe(size);
+            describe(size, words);
             slots[slot] = ++size;
         }
         return slots[slot] - 1;
@@ -220,11 +220,7 @@ final class CoverGraph {
 
     private int slotOf(long[] words, int at) {
         int width = fields.words;
-        long hash = 0;
-        for (int word = 0; word < width; word++) {
-            hash = HashCommon.murmurHash3(hash ^ words[at + word]);
-        }
-        int slot = (int) hash & (slots.length - 1);
+        int slot = (int) MarkingFields.hashOf(words, at, width) & (slots.length - 1);
         while (slots[slot] != 0
                 && !Arrays.equals(words, at, at + width, packed, (slots[slot] - 1) * width, slots[slot] * width)) {
             slot = (slot + 1) & (slots.length - 1);
@@ -247,36 +243,44 @@ final class CoverGraph {
         }
     }
 
-    private void describe(int marking) {
-        ModeStepper stepper = stepperOf(mode(marking));
-        CoverMode mode = stepper.moves.mode;
-        int[] tokens = stepper.marking;
-        fields.unpack(packed, marking * fields.words, tokens);
-        meter.tick(1 + (tokens.length + factCount) / LOOKS_PER_TICK);
+    private void describe(int marking, long[] words) {
+        int mode = mode(marking);
+        ModeFormulas formulas = formulasOf(mode);
+        meter.tick(1 + (net.placeCount() + factCount) / LOOKS_PER_TICK);
         firstEdges[marking + 1] = firstEdges[marking];
-        if (mode.impossible().holds(tokens)) {
+        if (formulas.impossible.holds(words)) {
             return;
         }
         long bit = (long) marking * factCount;
-        for (Formula fact : mode.facts()) {
-            facts[(int) (bit >>> 6)] |= fact.holds(tokens) ? 1L << bit : 0;
+        for (PackedFormula fact : formulas.facts) {
+            facts[(int) (bit >>> 6)] |= fact.holds(words) ? 1L << bit : 0;
             bit++;
         }
-        if (mode.mayBeFrozen().holds(tokens)) {
+        if (formulas.mayBeFrozen.holds(words)) {
             frozen.set(marking);
         }
-        for (CoverMove move : stepper.findMoves()) {
-            CoverSwitch change = move.change();
-            if (move.assumedPorts().length > 0 && !breaches(move, stepper).isEmpty()) {
+        ModeStepper stepper = stepperOf(mode);
+        for (int index = 0, count = stepper.findMoves(words); index < count; index++) {
+            CoverMove move = stepper.found(index);
+            if (formulas.isBreach(move, words)) {
                 addEdge(marking, move, BREACH);
             } else if (move.matches()) {
-                boolean sure = change == null
-                        ? stepper.moves.isSure(move, tokens)
-                        : change.surelyOpen().holds(tokens);
-                addEdge(marking, move, !sure ? 0 : move.waitsOn() == CoverQuery.NONE ? SURE : LATE);
+                addEdge(
+                        marking,
+                        move,
+                        !formulas.isSure(move, words) ? 0 : move.waitsOn() == CoverQuery.NONE ? SURE : LATE);
             }
         }
-        deadlines[marking] = stepper.findDeadlines();
+        deadlines[marking] = stepper.findDeadlines(words);
+    }
+
+    private ModeFormulas formulasOf(int mode) {
+        ModeFormulas known = formulas[mode];
+        if (known == null) {
+            known = new ModeFormulas(net.modes().get(mode), fields, meter);
+            formulas[mode] = known;
+        }
+        return known;
     }
 
     private void addEdge(int source, CoverMove move, int flags) {

@@ -3,6 +3,7 @@ package org.reachline.proof.cover;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Formula;
 
@@ -56,6 +57,16 @@ public record CoverMode(
      * does not go on from it.
      */
     public record Arrivals(List<Formula> observables, List<BitSet> allowed) {
+        /** Returns where the event may come. */
+        Formula formula() {
+            return new Formula.Or(allowed.stream()
+                    .<Formula>map(values -> new Formula.And(IntStream.range(0, observables.size())
+                            .mapToObj(index ->
+                                    values.get(index) ? observables.get(index) : Logic.not(observables.get(index)))
+                            .toList()))
+                    .toList());
+        }
+
         BitSet valuesIn(int[] marking) {
             return Logic.values(observables, marking);
         }

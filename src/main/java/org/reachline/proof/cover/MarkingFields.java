@@ -1,7 +1,9 @@
 package org.reachline.proof.cover;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import java.util.List;
+import org.reachline.model.Formula;
 
 /** Packs a cover's mode and marking into a few longs, with one field for each place. A step then adds a constant to each. Immutable. */
 final class MarkingFields {
@@ -54,6 +56,29 @@ final class MarkingFields {
 
     void addToMode(long[] packed, int number) {
         add(packed, wordOf.length - 1, number);
+    }
+
+    static long hashOf(long[] words, int at, int count) {
+        long hash = 0;
+        for (int word = 0; word < count; word++) {
+            hash = HashCommon.murmurHash3(hash ^ words[at + word]);
+        }
+        return hash;
+    }
+
+    PackedFormula compile(Formula formula, SearchMeter meter) {
+        PackedFormula compiled = new PackedFormula(formula, this);
+        meter.charge(compiled.heapBytes());
+        return compiled;
+    }
+
+    int wordOf(int place) {
+        return wordOf[place];
+    }
+
+    /** Returns the bits of a place in its word. */
+    long maskOf(int place) {
+        return maskOf[place] << shiftOf[place];
     }
 
     long[] bitsOf(BitSet places) {

@@ -5,16 +5,16 @@ import static org.reachline.proof.cover.SearchMeter.ENTRY_BYTES;
 import static org.reachline.proof.cover.SearchMeter.OBJECT_BYTES;
 import static org.reachline.proof.cover.SearchMeter.bytesOfInts;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Place;
@@ -36,6 +36,8 @@ final class ModeMoves {
     /** A move may be the only one of its group. */
     private static final int BYTES_PER_GROUP = ENTRY_BYTES + 6 * OBJECT_BYTES;
 
+    private static final int[] NO_PORTS = {};
+
     final IndexedNet net;
     final CoverMode mode;
 
@@ -52,6 +54,13 @@ final class ModeMoves {
     private final Map<Set<Take>, Integer> timers = new HashMap<>();
     private final IntArrayList key = new IntArrayList();
 
+    /** By transition, the signals that it has, and the ports whose events it sends. */
+    private final BitSet[] signalsOf;
+
+    private final BitSet[] portsOf;
+    private final BitSet portsOnInterfaces = new BitSet();
+    private final BitSet assumedPorts = new BitSet();
+
     ModeMoves(CoverNet cover, int index, MarkingFields fields, List<CoverMove> all, SearchMeter meter) {
         this.fields = fields;
         this.meter = meter;
@@ -60,6 +69,12 @@ final class ModeMoves {
         this.all = all;
         mode = cover.modes().get(index);
         net = new IndexedNet(configurationOf(mode), cover.rules());
+        signalsOf = indexesOf(mode.signals());
+        portsOf = indexesOf(mode.ports().stream().map(CoverMode.Port::senders).toList());
+        for (int port = 0; port < mode.ports().size(); port++) {
+            portsOnInterfaces.set(port, mode.ports().get(port).onInterface());
+            assumedPorts.set(port, mode.ports().get(port).assumption() != null);
+        }
     }
 
     private static Configuration configurationOf(CoverMode mode) {
@@ -127,23 +142,45 @@ final class ModeMoves {
 
     private CoverMove newStep(List<Integer> withTwins, int[] windows) {
         List<CoverTransition> own = mode.transitions();
-        List<Integer> members =
-                withTwins.stream().filter(index -> index < own.size()).toList();
-        List<Integer> starters = members.stream()
-                .filter(index -> own.get(index).start() != Start.FORCED)
-                .toList();
-        int[] change = new int[mode.tokens().size()];
+        List<Integer> members = new ArrayList<>(withTwins.size());
+        List<Integer> starters = new ArrayList<>(1);
+        Int2IntMap change = new Int2IntRBTreeMap();
         BitSet touched = new BitSet();
         BitSet taken = new BitSet();
-        for (int member : members) {
-            own.get(member).takes().forEach(take -> change[take.place()] -= take.weight());
-            own.get(member).puts().forEach(put -> change[put.place()] += put.weight());
-            net.transition(member).touchedPlaces().forEach(touched::set);
-            taken.or(own.get(member).inputs());
+        BitSet signals = new BitSet();
+        BitSet sent = new BitSet();
+        for (int member : withTwins) {
+            if (member < own.size()) {
+                members.add(member);
+                if (own.get(member).start() != Start.FORCED) {
+                    starters.add(member);
+                }
+                for (Take take : net.transition(member).takes()) {
+                    change.mergeInt(take.place(), -take.weight(), Integer::sum);
+                }
+                for (Put put : net.transition(member).puts()) {
+                    change.mergeInt(put.place(), put.weight(), Integer::sum);
+                }
+                taken.or(own.get(member).inputs());
+                signals.or(signalsOf[member]);
+                sent.or(portsOf[member]);
+            }
         }
         long[] addend = new long[fields.words];
-        IntStream.range(0, change.length).forEach(place -> fields.add(addend, place, change[place]));
-        BitSet sent = hit(mode.ports().stream().map(CoverMode.Port::senders).toList(), members);
+        IntArrayList gains = new IntArrayList();
+        for (Int2IntMap.Entry tokens : change.int2IntEntrySet()) {
+            touched.set(tokens.getIntKey());
+            if (tokens.getIntValue() != 0) {
+                fields.add(addend, tokens.getIntKey(), tokens.getIntValue());
+            }
+            if (tokens.getIntValue() > 0) {
+                gains.add(tokens.getIntKey());
+                gains.add(tokens.getIntValue());
+            }
+        }
+        BitSet intoInterfaces = (BitSet) sent.clone();
+        intoInterfaces.and(portsOnInterfaces);
+        sent.and(assumedPorts);
         boolean single = starters.size() == 1;
         int option = single ? optionOf(starters.getFirst()) : NO_OPTION;
         boolean natural = single && own.get(starters.getFirst()).start() == Start.DUE;
@@ -158,19 +195,10 @@ final class ModeMoves {
                 touched,
                 everything,
                 addend,
-                IntStream.range(0, change.length)
-                        .filter(place -> change[place] > 0)
-                        .flatMap(place -> IntStream.of(place, change[place]))
-                        .toArray(),
-                hit(mode.signals(), members),
-                sent.stream()
-                        .filter(port -> mode.ports().get(port).assumption() != null)
-                        .toArray(),
-                Arrays.equals(
-                        sent.stream()
-                                .filter(port -> mode.ports().get(port).onInterface())
-                                .toArray(),
-                        taken.stream().toArray()),
+                gains.toIntArray(),
+                signals,
+                sent.isEmpty() ? NO_PORTS : sent.stream().toArray(),
+                intoInterfaces.equals(taken),
                 natural,
                 ownStartOf(starters),
                 option,
@@ -185,12 +213,18 @@ final class ModeMoves {
                 null);
     }
 
-    private static BitSet hit(List<List<Integer>> sets, List<Integer> members) {
-        BitSet hit = new BitSet();
+    /** Returns for each transition the indexes of the sets that have it. */
+    private BitSet[] indexesOf(List<List<Integer>> sets) {
+        BitSet none = new BitSet();
+        BitSet[] indexes = new BitSet[mode.transitions().size()];
+        Arrays.fill(indexes, none);
         for (int index = 0; index < sets.size(); index++) {
-            hit.set(index, !Collections.disjoint(sets.get(index), members));
+            for (int member : sets.get(index)) {
+                indexes[member] = indexes[member].isEmpty() ? new BitSet() : indexes[member];
+                indexes[member].set(index);
+            }
         }
-        return hit;
+        return indexes;
     }
 
     /** An exact transition is its own option. Those of the interfaces are numbered after the transitions. */
@@ -211,13 +245,6 @@ final class ModeMoves {
         }
         Take[] windows = net.timedTakes(option);
         return windows.length == 0 ? CoverQuery.NONE : windows[0].place();
-    }
-
-    /** Whether every real state with a marking has a step that starts as a move does, once any place that it waits on has rested long enough. */
-    boolean isSure(CoverMove step, int[] marking) {
-        int ofInterface = step.option() - mode.transitions().size();
-        return step.option() != NO_OPTION
-                && (ofInterface < 0 || mode.options().get(ofInterface).enabled().holds(marking));
     }
 
     private Start ownStartOf(List<Integer> starters) {

@@ -5,14 +5,15 @@ import static org.reachline.proof.cover.SearchMeter.ENTRY_BYTES;
 import static org.reachline.proof.cover.SearchMeter.OBJECT_BYTES;
 import static org.reachline.proof.cover.SearchMeter.bytesOfInts;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Place;
 import org.reachline.semantics.step.ClockGuard;
@@ -27,29 +28,60 @@ final class ModeStepper implements StepRelation.Visitor {
     /** For the indexes of one place or transition. */
     private static final int BYTES_PER_PART = 400;
 
-    private static final Comparator<CoverMove> BY_CHOICE =
-            Comparator.comparingInt(CoverMove::option).thenComparingInt(CoverMove::group);
+    private static final Comparator<CoverMove> BY_CHOICE = (one, other) ->
+            one.option() == other.option() ? one.group() - other.group() : one.option() - other.option();
 
-    /** The marking that is asked about. The places of the twins follow the cover's, and keep their token. */
-    final int[] marking;
+    /** The library's hash of an array gives many sparse sets of bits the same value. */
+    private static final Hash.Strategy<long[]> BY_WORDS = new Hash.Strategy<>() {
+        @Override
+        public int hashCode(long[] words) {
+            return (int) MarkingFields.hashOf(words, 0, words.length);
+        }
+
+        @Override
+        public boolean equals(long @Nullable [] one, long @Nullable [] other) {
+            return Arrays.equals(one, other);
+        }
+    };
 
     final ModeMoves moves;
 
     private final IndexedNet net;
+    private final MarkingFields fields;
+    private final int placeCount;
     private final ClockPlaces clocks;
     private final SearchMeter meter;
     private final StepRelation relation;
-    private final List<CoverMove> switches;
-    /** By transition, the one step of a starter that forces nothing. */
-    private final @Nullable CoverMove[] lone;
+    private final EnabledStarters starters;
 
-    private final Map<IntArrayList, MarkingClocks> deadlines = new HashMap<>();
-    private final IntArrayList enabled = new IntArrayList();
-    /** Those of the enabled transitions that can fire. */
-    private final IntArrayList starters = new IntArrayList();
+    /** The tokens that the relation reads. The places of the twins follow the cover's, and keep their token. */
+    private final int[] tokens;
 
-    private final IntArrayList key = new IntArrayList();
-    private final List<CoverMove> found = new ArrayList<>();
+    private final CoverMove[] switches;
+    private final PackedFormula[] mayBeOpen;
+    private final PackedFormula urgent;
+
+    /** By transition. A deadline has none, nor has one that has not been enabled. */
+    private final @Nullable StepMemo[] memos;
+
+    /** Sets of spontaneous transitions: those that can fire, that can be due, and that are due whenever they are enabled. */
+    private final long[] firing;
+
+    private final long[] fallingDue;
+    private final long[] instant;
+
+    /** The bits of the places with a clock that hold one token at most, and the other places with a clock. */
+    private final long[] safeClockBits;
+
+    private final int[] otherClockPlaces;
+    private final Map<long[], MarkingClocks> deadlines = new Object2ObjectOpenCustomHashMap<>(BY_WORDS);
+    private final long[] enabled;
+
+    /** Tells which places with a clock are marked, which transitions can be due, and whether time is stopped. */
+    private final long[] key;
+
+    private CoverMove[] found = new CoverMove[16];
+    private int foundCount;
 
     ModeStepper(
             CoverNet cover,
@@ -58,84 +90,119 @@ final class ModeStepper implements StepRelation.Visitor {
             ClockPlaces clocks,
             List<CoverMove> all,
             SearchMeter meter) {
+        this.fields = fields;
         this.clocks = clocks;
         this.meter = meter;
+        placeCount = cover.placeCount();
         moves = new ModeMoves(cover, mode, fields, all, meter);
         net = moves.net;
         meter.charge((long) BYTES_PER_PART * (net.placeCount() + net.transitionCount()));
         meter.tick(cover.switches().size());
-        marking = net.configuration().places().stream().mapToInt(Place::tokens).toArray();
+        tokens = net.configuration().places().stream().mapToInt(Place::tokens).toArray();
         relation = new StepRelation(net, (_, _) -> {});
-        relation.moveTo(marking);
-        lone = new CoverMove[net.transitionCount()];
+        relation.moveTo(tokens);
+        memos = new StepMemo[net.transitionCount()];
         switches = cover.switches().stream()
                 .filter(change -> change.source() == mode)
                 .map(change -> moves.newSwitch(cover, change))
-                .toList();
+                .toArray(CoverMove[]::new);
+        mayBeOpen = Stream.of(switches)
+                .map(move -> fields.compile(requireNonNull(move.change()).mayBeOpen(), meter))
+                .toArray(PackedFormula[]::new);
+        urgent = fields.compile(moves.mode.urgent(), meter);
+        starters = new EnabledStarters(net, fields, meter);
+        enabled = starters.setOf(_ -> false);
+        firing = starters.setOf(
+                starter -> moves.mode.transitions().get(starter).origin() != CoverTransition.Origin.DEADLINE);
+        fallingDue = starters.setOf(starter -> !net.anytime(starter));
+        instant = starters.setOf(net::isInstant);
+        BitSet safe = new BitSet();
+        IntStream.of(clocks.places).forEach(place -> safe.set(place, Long.bitCount(fields.maskOf(place)) == 1));
+        safeClockBits = fields.bitsOf(safe);
+        otherClockPlaces =
+                IntStream.of(clocks.places).filter(place -> !safe.get(place)).toArray();
+        key = new long[fields.words + enabled.length + 1];
     }
 
-    /** Returns the moves that {@link #marking} has for some clock values, by option and group. The list is reused. */
-    List<CoverMove> findMoves() {
-        enabled.clear();
-        found.clear();
-        for (int starter : net.spontaneous()) {
-            if (net.isEnabled(starter, marking)) {
-                enabled.add(starter);
-            }
-        }
-        starters.clear();
-        for (int index = 0; index < enabled.size(); index++) {
-            if (moves.mode.transitions().get(enabled.getInt(index)).origin() != CoverTransition.Origin.DEADLINE) {
-                starters.add(enabled.getInt(index));
-            }
-        }
+    /** Finds the moves that a packed marking has for some clock values, by option and group, and returns their number. */
+    int findMoves(long[] marking) {
+        foundCount = 0;
+        starters.find(marking, enabled);
         if (net.concurrent()) {
-            extend(new int[0], 0);
+            fields.unpack(marking, 0, tokens);
+            extend(new int[0], enabledAmong(firing).toArray(), 0);
         } else {
-            for (int index = 0; index < starters.size(); index++) {
-                addStepsOf(starters.getInt(index));
+            for (int word = 0; word < enabled.length; word++) {
+                for (long left = enabled[word] & firing[word]; left != 0; left &= left - 1) {
+                    addStepsOf(word * Long.SIZE + Long.numberOfTrailingZeros(left), marking);
+                }
             }
         }
-        found.sort(BY_CHOICE);
-        for (CoverMove move : switches) {
-            if (requireNonNull(move.change()).mayBeOpen().holds(marking)) {
-                found.add(move);
+        Arrays.sort(found, 0, foundCount, BY_CHOICE);
+        for (int index = 0; index < switches.length; index++) {
+            if (mayBeOpen[index].holds(marking)) {
+                add(switches[index]);
             }
         }
-        return found;
+        return foundCount;
     }
 
-    private void addStepsOf(int starter) {
-        CoverMove known = lone[starter];
+    /** Returns one of the moves that were found last. */
+    CoverMove found(int index) {
+        return found[index];
+    }
+
+    private IntStream enabledAmong(long[] some) {
+        BitSet both = BitSet.valueOf(some);
+        both.and(BitSet.valueOf(enabled));
+        return both.stream();
+    }
+
+    private void add(CoverMove move) {
+        if (foundCount == found.length) {
+            found = Arrays.copyOf(found, 2 * foundCount);
+        }
+        found[foundCount++] = move;
+    }
+
+    private void addStepsOf(int starter, long[] marking) {
+        StepMemo memo = memos[starter];
+        if (memo == null) {
+            memo = new StepMemo(net, starter, fields, placeCount, meter);
+            memos[starter] = memo;
+        }
+        CoverMove[] known = memo.get(marking);
         if (known != null) {
-            found.add(known);
+            for (CoverMove step : known) {
+                add(step);
+            }
             return;
         }
+        int before = foundCount;
+        fields.unpack(marking, 0, tokens);
         relation.visitSteps(new int[] {starter}, this);
-        if (net.startsNothingElse(starter)) {
-            lone[starter] = found.getLast();
-        }
+        memo.put(marking, Arrays.copyOfRange(found, before, foundCount));
     }
 
-    private void extend(int[] start, int next) {
-        for (int index = next; index < starters.size(); index++) {
+    private void extend(int[] start, int[] others, int next) {
+        for (int index = next; index < others.length; index++) {
             int[] longer = Arrays.copyOf(start, start.length + 1);
-            longer[start.length] = starters.getInt(index);
-            int before = found.size();
+            longer[start.length] = others[index];
+            int before = foundCount;
             meter.tick(longer.length);
             relation.visitSteps(longer, this);
-            if (found.size() > before) {
-                extend(longer, index + 1);
+            if (foundCount > before) {
+                extend(longer, others, index + 1);
             }
         }
     }
 
     @Override
     public void step(ClockGuard guard, int[] transitions, int count) {
-        if (found.size() == MOST_MOVES) {
+        if (foundCount >= MOST_MOVES) {
             throw CoverSearch.tooLarge();
         }
-        found.add(moves.step(guard, transitions, count));
+        add(moves.step(guard, transitions, count));
     }
 
     @Override
@@ -144,34 +211,37 @@ final class ModeStepper implements StepRelation.Visitor {
     }
 
     /** Returns the deadlines of the marking whose moves were found last. */
-    MarkingClocks findDeadlines() {
-        boolean urgent = moves.mode.urgent().holds(marking);
-        for (int index = 0; index < enabled.size() && !urgent; index++) {
-            urgent = net.isInstant(enabled.getInt(index));
+    MarkingClocks findDeadlines(long[] marking) {
+        boolean stopped = urgent.holds(marking);
+        for (int word = 0; word < enabled.length; word++) {
+            stopped |= (enabled[word] & instant[word]) != 0;
         }
-        key.clear();
-        for (int place : clocks.places) {
-            if (marking[place] > 0) {
-                key.add(place);
-            }
+        for (int word = 0; word < fields.words; word++) {
+            key[word] = marking[word] & safeClockBits[word];
         }
-        int clockCount = key.size();
-        key.add(urgent ? -1 : -2);
-        for (int index = 0; index < enabled.size() && !urgent; index++) {
-            if (!net.anytime(enabled.getInt(index))) {
-                key.add(enabled.getInt(index));
-            }
+        for (int place : otherClockPlaces) {
+            fields.add(key, place, Math.min(1, fields.tokens(marking, 0, place)));
         }
+        for (int word = 0; word < enabled.length; word++) {
+            key[fields.words + word] = stopped ? 0 : enabled[word] & fallingDue[word];
+        }
+        key[key.length - 1] = stopped ? 1 : 0;
         MarkingClocks known = deadlines.get(key);
-        if (known == null) {
-            known = newDeadlines(key.subList(0, clockCount).toIntArray(), urgent);
-            for (int index = clockCount + 1; index < key.size(); index++) {
-                known.add(net.timedTakes(key.getInt(index)), net.lingers(key.getInt(index)));
-            }
-            meter.charge(ENTRY_BYTES + OBJECT_BYTES + bytesOfInts(key.size()) + known.heapBytes());
-            deadlines.put(key.clone(), known);
+        return known == null ? addDeadlines(marking, stopped) : known;
+    }
+
+    private MarkingClocks addDeadlines(long[] marking, boolean stopped) {
+        MarkingClocks added = newDeadlines(
+                IntStream.of(clocks.places)
+                        .filter(place -> fields.tokens(marking, 0, place) > 0)
+                        .toArray(),
+                stopped);
+        if (!stopped) {
+            enabledAmong(fallingDue).forEach(starter -> added.add(net.timedTakes(starter), net.lingers(starter)));
         }
-        return known;
+        meter.charge(ENTRY_BYTES + OBJECT_BYTES + bytesOfInts(2L * key.length) + added.heapBytes());
+        deadlines.put(key.clone(), added);
+        return added;
     }
 
     private MarkingClocks newDeadlines(int[] places, boolean urgent) {

@@ -83,41 +83,68 @@ final class OpenZones {
 
     /** Forgets what tells the values of a clock apart that are all at or beyond its stop. So there are finitely many zones. */
     static void extrapolate(int[] zone, int rows, int[] stops) {
-        boolean changed = false;
+        long looseRows = 0;
         for (int row = 1; row < rows; row++) {
             int stop = stops[row];
             if (highest(zone, rows, row) <= stop) {
                 continue;
             }
             boolean stopped = lowest(zone, row) >= stop;
+            boolean loosened = false;
             for (int other = 0; other < rows; other++) {
                 int above = row * rows + other;
                 int below = other * rows + row;
                 if (other != row && zone[above] != INFINITE && (stopped || zone[above] > stop)) {
                     zone[above] = INFINITE;
-                    changed = true;
+                    loosened = true;
                 }
                 if (other != row && (stopped || zone[below] < -stop)) {
                     int looser = stopped && other != 0 ? INFINITE : -stop;
-                    changed |= zone[below] != looser;
+                    loosened |= zone[below] != looser;
                     zone[below] = looser;
                 }
             }
+            looseRows |= loosened ? 1L << row : 0;
         }
-        if (changed) {
-            close(zone, rows);
+        if (looseRows != 0) {
+            closeAround(zone, rows, looseRows);
+        }
+    }
+
+    /**
+     * Closes a zone that was closed before some bounds were loosened. No other bound can become tighter than it was, so only the rows and the
+     * columns that have those are worked on.
+     *
+     * @param loosened has a bit for each of them, modulo 64
+     */
+    private static void closeAround(int[] zone, int rows, long loosened) {
+        for (int via = 0; via < rows; via++) {
+            for (long left = loosened; left != 0; left &= left - 1) {
+                for (int row = Long.numberOfTrailingZeros(left); row < rows; row += Long.SIZE) {
+                    tightenRow(zone, rows, row * rows, via);
+                    int last = zone[via * rows + row];
+                    for (int from = 0; from < rows * rows && last != INFINITE; from += rows) {
+                        zone[from + row] = Math.min(zone[from + row], sum(zone[from + via], last));
+                    }
+                }
+            }
+        }
+    }
+
+    /** Tightens the row that begins at some index by the paths through another. */
+    private static void tightenRow(int[] zone, int rows, int from, int via) {
+        int first = zone[from + via];
+        if (first != INFINITE) {
+            for (int to = 0; to < rows; to++) {
+                zone[from + to] = Math.min(zone[from + to], sum(first, zone[via * rows + to]));
+            }
         }
     }
 
     static void close(int[] zone, int rows) {
         for (int via = 0; via < rows; via++) {
             for (int from = 0; from < rows * rows; from += rows) {
-                int first = zone[from + via];
-                if (first != INFINITE) {
-                    for (int to = 0; to < rows; to++) {
-                        zone[from + to] = Math.min(zone[from + to], sum(first, zone[via * rows + to]));
-                    }
-                }
+                tightenRow(zone, rows, from, via);
             }
         }
     }

@@ -1,6 +1,7 @@
 package org.reachline.proof;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,13 +29,18 @@ final class ArrivalGuess implements WalkListener {
     private static final long MOST_MOVES = 400_000;
 
     private final Map<Port, Set<BitSet>> seen = new HashMap<>();
+    private final StationLine line;
+
+    /** An event that a station may ignore is mostly meant for another one. It comes in any state, of which walks see too few, so it gets no guess. */
+    private final Set<Port> ignored = new HashSet<>();
     /** By mode and transition, the inputs that it sends. */
     private final List<List<List<Receiver>>> receivers = new ArrayList<>();
 
     /** An input's values so far, and its station's observables in the terms of one configuration. */
-    private record Receiver(Set<BitSet> values, List<Formula> observables) {}
+    private record Receiver(Port port, Set<BitSet> values, List<Formula> observables) {}
 
     private ArrivalGuess(StationLine line, List<Boundary> boundaries) {
+        this.line = line;
         for (int mode = 0; mode < line.modes().size(); mode++) {
             ModeOfLine own = line.mode(mode);
             int[] configurationPlaces = new int[line.placeCount()];
@@ -56,9 +62,8 @@ final class ArrivalGuess implements WalkListener {
                 .map(formula -> Logic.renumber(formula, place -> configurationPlaces[place]))
                 .toList();
         for (int input = 0; input < boundary.inputs().size(); input++) {
-            Receiver receiver = new Receiver(
-                    seen.computeIfAbsent(new Port(boundary.station().index(), input), _ -> new HashSet<>()),
-                    observables);
+            Port port = new Port(boundary.station().index(), input);
+            Receiver receiver = new Receiver(port, seen.computeIfAbsent(port, _ -> new HashSet<>()), observables);
             boundary.inputs()
                     .get(input)
                     .transitions()
@@ -75,6 +80,7 @@ final class ArrivalGuess implements WalkListener {
             new WalkTour(nets.get(), 0, guess)
                     .run(Math.clamp(MOVES_PER_TRANSITION * transitions, LEAST_MOVES, MOST_MOVES));
         }
+        guess.seen.keySet().removeAll(guess.ignored);
         return guess.seen;
     }
 
@@ -83,6 +89,11 @@ final class ArrivalGuess implements WalkListener {
         for (int index = 0; index < count; index++) {
             for (Receiver receiver : receivers.get(before.configuration()).get(transitions[index])) {
                 receiver.values.add(Logic.values(receiver.observables, before.marking()));
+                int[] stationOf = line.mode(before.configuration()).stationOf();
+                if (Arrays.stream(transitions, 0, count)
+                        .noneMatch(fired -> stationOf[fired] == receiver.port.station())) {
+                    ignored.add(receiver.port);
+                }
             }
         }
     }

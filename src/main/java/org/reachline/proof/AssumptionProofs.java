@@ -57,6 +57,10 @@ final class AssumptionProofs {
                     .sorted()
                     .toArray()) {
                 allPass &= passes(station, granted, effort, assumed, round < MOST_WIDENINGS);
+                // Only the line can show more than the first pass has. Without it, the lemmas stay as they are.
+                if (effort == Effort.LINE && !mayLineFit()) {
+                    return;
+                }
             }
             if (allPass) {
                 cluster.lemmas = granted;
@@ -65,6 +69,11 @@ final class AssumptionProofs {
                 return;
             }
         }
+    }
+
+    private boolean mayLineFit() {
+        return cluster.rungs.commonLines(Effort.LINE).stream()
+                .anyMatch(line -> cluster.mayFit(SafetyQuery.class, line));
     }
 
     private Lemmas lemmasWith(Map<Port, Set<BitSet>> assumed) {

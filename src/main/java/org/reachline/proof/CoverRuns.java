@@ -42,6 +42,9 @@ final class CoverRuns {
     /** @param fromStore whether an earlier check has found it */
     record Solved<A>(A answer, boolean fromStore) {}
 
+    /** @param overflows whether a counter has run away. No budget helps then, but a cover with more stations may hold it back. */
+    record Outcome<A>(Optional<Solved<A>> solved, boolean overflows) {}
+
     private static final class Run {
         final ReentrantLock lock = new ReentrantLock();
 
@@ -49,6 +52,8 @@ final class CoverRuns {
         Solved<?> solved;
         /** The largest budget that has been too small. */
         long spentInVain;
+
+        boolean overflows;
     }
 
     /** @param triflingWork the budget of a first try, which looks for no swaps. With none, small covers are sorted as large ones are. */
@@ -66,19 +71,25 @@ final class CoverRuns {
 
     /** Returns nothing if the budget or the memory is too small. */
     <A> Optional<Solved<A>> solve(CoverNet net, CoverQuery<A> query, long mostWork) {
+        return attempt(net, query, mostWork).solved();
+    }
+
+    <A> Outcome<A> attempt(CoverNet net, CoverQuery<A> query, long mostWork) {
         byte[] key = CoverKeys.of(net, query);
         HashCode digest = Hashing.sha256().hashBytes(key);
         Run run = kept.get(digest, Run::new, _ -> List.of());
         run.lock.lock();
         try {
-            if (run.solved == null && mostWork > run.spentInVain) {
+            if (run.solved == null && !run.overflows && mostWork > run.spentInVain) {
                 solveAnew(key, net, query, mostWork, run);
                 if (run.solved != null) {
                     kept.put(digest, run, run.solved.answer());
                 }
             }
-            return Optional.ofNullable(run.solved)
-                    .map(known -> new Solved<>(query.answerType().cast(known.answer()), known.fromStore()));
+            return new Outcome<>(
+                    Optional.ofNullable(run.solved)
+                            .map(known -> new Solved<>(query.answerType().cast(known.answer()), known.fromStore())),
+                    run.overflows);
         } finally {
             run.lock.unlock();
         }
@@ -89,7 +100,7 @@ final class CoverRuns {
         boolean isInterface = query instanceof InterfaceQuery;
         if (!isInterface
                 && run.spentInVain < triflingWork
-                && search(net, query, triflingWork, run).isPresent()) {
+                && (search(net, query, triflingWork, run).isPresent() || run.overflows)) {
             return;
         }
         Store store = resources.store();
@@ -107,9 +118,12 @@ final class CoverRuns {
         Optional<A> answer = explore(net, mostWork, search -> {
             try {
                 return Optional.of(query.answer(search));
+            } catch (NoVerdictException limit) {
+                run.overflows = limit.reason() == NoVerdictException.Reason.TOKEN_OVERFLOW;
+                throw limit;
             } finally {
                 if (search.work() > mostWork && mostWork > triflingWork) {
-                    largeShapes.add(net, query, mostWork);
+                    largeShapes.add(net, query, mostWork, search.hasFewZones());
                 }
             }
         });

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.reachline.platform.store.Store;
 import org.reachline.proof.cover.CoverMode;
 import org.reachline.proof.cover.CoverNet;
@@ -20,6 +21,8 @@ final class LargeShapes {
     /** A search with a smaller budget costs too little to remember in the store. */
     private static final long LEAST_STORED_WORK = 1_000_000;
 
+    private static final int ANY_ZONES = 0;
+
     private final Store store;
     private final Set<String> known = ConcurrentHashMap.newKeySet();
 
@@ -28,25 +31,27 @@ final class LargeShapes {
     }
 
     boolean has(CoverNet net, CoverQuery<?> query, long mostWork) {
-        String shape = shapeOf(net, query, mostWork);
-        return known.contains(shape)
-                || (mostWork >= LEAST_STORED_WORK
-                        && store.get(shape.getBytes(UTF_8)).isPresent());
+        return IntStream.of(query.mostZones(), ANY_ZONES)
+                .mapToObj(zones -> shapeOf(net, query, zones, mostWork))
+                .anyMatch(shape -> known.contains(shape)
+                        || (mostWork >= LEAST_STORED_WORK
+                                && store.get(shape.getBytes(UTF_8)).isPresent()));
     }
 
-    void add(CoverNet net, CoverQuery<?> query, long mostWork) {
-        String shape = shapeOf(net, query, mostWork);
+    /** @param byMarkings whether the search had so few zones that hulls would save nothing */
+    void add(CoverNet net, CoverQuery<?> query, long mostWork, boolean byMarkings) {
+        String shape = shapeOf(net, query, byMarkings ? ANY_ZONES : query.mostZones(), mostWork);
         if (known.add(shape) && mostWork >= LEAST_STORED_WORK) {
             store.put(shape.getBytes(UTF_8), new byte[0]);
         }
     }
 
-    private static String shapeOf(CoverNet net, CoverQuery<?> query, long mostWork) {
+    private static String shapeOf(CoverNet net, CoverQuery<?> query, int mostZones, long mostWork) {
         CoverMode first = net.modes().getFirst();
         return KIND
                 + List.of(
                         query.getClass().getSimpleName(),
-                        query.mostZones(),
+                        mostZones,
                         mostWork,
                         net.tokenLimits().stream().sorted().toList(),
                         net.modes().stream()

@@ -69,7 +69,7 @@ final class ModeCluster {
     private volatile boolean lineFits;
 
     private Lemmas reviewed = Lemmas.NONE;
-    private final List<Excess> excesses = new CopyOnWriteArrayList<>();
+    private List<Excess> excesses = new CopyOnWriteArrayList<>();
 
     /** The urgent switches that may be taken again and again in one instant. */
     private final Supplier<Set<LineSwitch>> loopingSwitches = Suppliers.memoize(this::findLoopingSwitches);
@@ -118,6 +118,16 @@ final class ModeCluster {
         return union;
     }
 
+    /**
+     * Has clusters with the same stations and as many modes take each other's word for what is too large. They are mostly the products of one line,
+     * which differ only in their times. Nothing else uses them meanwhile.
+     */
+    static void shareExcesses(List<ModeCluster> all) {
+        Map<List<?>, List<Excess>> shared = new HashMap<>();
+        all.forEach(cluster -> cluster.excesses =
+                shared.computeIfAbsent(List.of(cluster.graph.stations, cluster.modes.size()), _ -> cluster.excesses));
+    }
+
     private Set<LineSwitch> findLoopingSwitches() {
         List<LineSwitch> urgent = modes.stream()
                 .flatMap(mode -> line.switchesFrom(mode).stream())
@@ -160,7 +170,8 @@ final class ModeCluster {
     <A> Optional<A> ask(Cover cover, CoverQuery<A> query, Rung rung) {
         Class<?> kind = query.getClass();
         Stopwatch watch = Stopwatch.createStarted();
-        Optional<A> answer = runs.solve(cover.net(), query, rung.mostWork()).map(CoverRuns.Solved::answer);
+        CoverRuns.Outcome<A> outcome = runs.attempt(cover.net(), query, rung.mostWork());
+        Optional<A> answer = outcome.solved().map(CoverRuns.Solved::answer);
         LOG.debug(
                 "modes {}, {} on {} in {} ms: {}",
                 modes,
@@ -168,9 +179,9 @@ final class ModeCluster {
                 rung,
                 watch.elapsed().toMillis(),
                 answer);
-        if (answer.isEmpty()) {
+        if (answer.isEmpty() && !outcome.overflows()) {
             excesses.add(new Excess(kind, rung));
-        } else if (isWholeLine(rung) && kind == PathQuery.class) {
+        } else if (answer.isPresent() && isWholeLine(rung) && kind == PathQuery.class) {
             lineFits = true;
         }
         return answer;

@@ -29,6 +29,9 @@ final class ZoneLists {
     /** The zones that additions have looked at. */
     long comparisons;
 
+    /** The zones that were added to a list beside others. */
+    long furtherZones;
+
     ZoneLists(SearchMeter meter) {
         this.meter = meter;
     }
@@ -97,6 +100,7 @@ final class ZoneLists {
             OpenZones.growToHull(zone, zones, FIRST_ZONE + nearest * size, size);
             remove(zones, nearest, size);
         }
+        furtherZones += Math.min(zones[COUNT], 1);
         append(list, zones, zone, size);
         return !hadFresh;
     }

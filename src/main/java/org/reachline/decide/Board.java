@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,8 @@ public final class Board {
     private final SetMultimap<Integer, String> reused = TreeMultimap.create();
 
     private final SetMultimap<Integer, String> rebuilt = TreeMultimap.create();
+
+    private final Set<List<String>> triggeredFamilies = new HashSet<>();
 
     private boolean hasFinding;
     private @Nullable String contradiction;
@@ -133,9 +136,16 @@ public final class Board {
         return ruling(question).filter(Ruling.Failed.class::isInstance).map(Ruling.Failed.class::cast);
     }
 
-    /** Whether no {@link ModelQuestions#isRequired required} question is open. */
+    /** Whether a question is open, and its answer can change the result. A property whose trigger comes in one configuration is vacuous in none. */
+    public synchronized boolean matters(Question question) {
+        return isOpen(question)
+                && !(question instanceof Question.NeverTriggered(int index)
+                        && triggeredFamilies.contains(questions.familyOf(index)));
+    }
+
+    /** Whether no {@link ModelQuestions#isRequired required} question {@link #matters}. */
     public synchronized boolean isDecided() {
-        return asked.stream().noneMatch(question -> questions.isRequired(question) && isOpen(question));
+        return asked.stream().noneMatch(question -> questions.isRequired(question) && matters(question));
     }
 
     /** Whether a run has shown that the model is at fault. */
@@ -333,6 +343,8 @@ public final class Board {
         }
         if (question instanceof Question.PropertyHolds(int index)) {
             checkBounds(index);
+        } else if (question instanceof Question.NeverTriggered(int index) && ruling instanceof Ruling.Seen) {
+            triggeredFamilies.add(questions.familyOf(index));
         }
     }
 
@@ -374,6 +386,7 @@ public final class Board {
 
     private void distrust(Source source) {
         rulings.distrust(source);
+        triggeredFamilies.clear();
         largestSeen.clear();
         smallestSeen.clear();
         neverFiring.forEach(BitSet::clear);

@@ -116,6 +116,12 @@ public final class ModelQuestions {
         return properties().get(property).claim();
     }
 
+    /** Is equal for a property's copies in all configurations. */
+    public List<String> familyOf(int property) {
+        return List.of(
+                properties().get(property).name(), properties().get(property).family());
+    }
+
     /** Whether a property is a {@code leads to} with {@code after}. */
     public boolean hasLeast(int property) {
         return claim(property) instanceof Claim.LeadsTo leads && leads.least() != Claim.LeadsTo.NO_LEAST;

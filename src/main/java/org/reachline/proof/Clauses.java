@@ -26,29 +26,38 @@ final class Clauses {
     private Clauses() {}
 
     static List<SafetyDuty.Always> of(StationLine line, int mode, Formula formula) {
+        BitSet context = line.condition(mode, formula).readStations();
+        return clausesOf(line, mode, formula, context).toList();
+    }
+
+    private static Stream<SafetyDuty.Always> clausesOf(StationLine line, int mode, Formula formula, BitSet context) {
         LineCondition whole = line.condition(mode, formula);
         if (!isWide(whole)) {
-            return List.of(new SafetyDuty.Always(whole, whole.readStations()));
+            return Stream.of(clause(whole, whole, context));
         }
         return switch (formula) {
             case Formula.And(List<Formula> operands) ->
-                operands.stream()
-                        .flatMap(operand -> of(line, mode, operand).stream())
-                        .toList();
+                operands.stream().flatMap(operand -> clausesOf(line, mode, operand, context));
             case Formula.Or(List<Formula> operands) ->
                 product(List.of(
                                 line.condition(mode, new Formula.Or(operands.subList(0, operands.size() - 1))),
                                 line.condition(mode, operands.getLast())))
                         .stream()
-                        .map(sides -> clause(anyOf(sides), sides.getLast()))
-                        .toList();
-            default -> cut(whole).stream().map(part -> clause(part, part)).toList();
+                        .map(sides -> clause(anyOf(sides), sides.getLast(), context));
+            default ->
+                cut(whole).stream()
+                        .flatMap(part -> SumShares.of(part, line)
+                                .map(shares -> shares.stream()
+                                        .map(share ->
+                                                new SafetyDuty.Always(share, share.readStations(), context, true)))
+                                .orElseGet(() -> Stream.of(clause(part, part, context))));
         };
     }
 
-    private static SafetyDuty.Always clause(LineCondition condition, LineCondition conclusion) {
+    private static SafetyDuty.Always clause(LineCondition condition, LineCondition conclusion, BitSet context) {
         BitSet home = conclusion.readStations();
-        return new SafetyDuty.Always(condition, isWide(condition) && !home.isEmpty() ? home : condition.readStations());
+        return new SafetyDuty.Always(
+                condition, isWide(condition) && !home.isEmpty() ? home : condition.readStations(), context, false);
     }
 
     private static boolean isWide(LineCondition condition) {

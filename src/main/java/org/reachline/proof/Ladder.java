@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decider;
+import org.reachline.decide.IdleTransitions;
 import org.reachline.decide.Resources;
 import org.reachline.model.ordering.DisjointSets;
 import org.reachline.proof.line.Boundaries;
@@ -73,7 +74,8 @@ public final class Ladder implements Decider {
                 runs.stopGuessingSizes();
                 Stream.concat(Stream.of(climb.get()), ungrouped.get().stream()).forEach(Climb::forgetExcesses);
             }
-            if (!board.isDecided()) {
+            // A count must settle the transitions that the cheap passes leave in doubt, since most of those do fire.
+            if (!board.isDecided() || (!effort.hasLemmas() && IdleTransitions.areRequired(board))) {
                 climb.get().pass(effort);
             }
             if (!board.isDecided() && effort != Effort.SLICES) {
@@ -88,6 +90,7 @@ public final class Ladder implements Decider {
         private final Resources resources;
         private final List<ModeCluster> clusters;
         private final List<AssumptionProofs> assumptions;
+        private final OpenDuties duties;
         private final SafetyProofs safety;
         private final TimeProofs time;
         private final List<PathGoal> pathGoals;
@@ -101,11 +104,13 @@ public final class Ladder implements Decider {
             clusters = joinedModes(line).stream()
                     .map(modes -> new ModeCluster(board, line, boundaries, modes, runs, refuter))
                     .toList();
+            ModeCluster.shareExcesses(clusters);
             Map<Cover.Port, Set<BitSet>> guess = ArrivalGuess.of(line, boundaries, nets);
             assumptions = clusters.stream()
                     .map(cluster -> new AssumptionProofs(cluster, guess))
                     .toList();
-            safety = new SafetyProofs(board, line);
+            duties = new OpenDuties(board, line);
+            safety = new SafetyProofs(duties, line);
             time = new TimeProofs(board, line);
             pathGoals = PathGoals.of(board, line);
         }
@@ -127,7 +132,7 @@ public final class Ladder implements Decider {
             assumptions.forEach(own -> work.add(() -> own.prove(effort)));
             work.doAll();
             beginSafety(effort, work);
-            safety.postUnenteredModes();
+            duties.postUnenteredModes();
             clusters.forEach(ModeCluster::reviewProgress);
             addWaits(effort, work);
             Map<PathGoal, BitSet> known;
@@ -135,7 +140,7 @@ public final class Ladder implements Decider {
                 known = winningEntries();
                 provePaths(known, effort, work);
             } while (!known.equals(winningEntries()) && !board.isDecided());
-            safety.postUnenteredModes();
+            duties.postUnenteredModes();
         }
 
         /** Invariants are lemmas for the rest, so they come first. In the later passes, a hard one must not hold that up, unless it is a bound, which all else needs. */

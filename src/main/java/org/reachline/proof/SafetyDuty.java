@@ -27,10 +27,25 @@ record SafetyDuty(int mode, Subject subject) {
 
         /** Returns the stations that its proof begins with. */
         BitSet home(StationLine line, List<Integer> modes);
+
+        /** Returns the stations that it begins with next: all that its question names. */
+        default BitSet context(StationLine line, List<Integer> modes) {
+            return reads().stations(line, modes);
+        }
+
+        /** Whether it is one of the many parts of a sum. Their homes are too many to try all slices of each. */
+        default boolean isShare() {
+            return false;
+        }
     }
 
     /** @param home some of the stations that it reads */
-    record Always(LineCondition condition, BitSet home) implements Subject {
+    record Always(LineCondition condition, BitSet home, BitSet context, boolean isShare) implements Subject {
+        @Override
+        public BitSet context(StationLine line, List<Integer> modes) {
+            return context;
+        }
+
         @Override
         public Reads reads() {
             return new Reads(List.of(condition), List.of());
@@ -52,6 +67,11 @@ record SafetyDuty(int mode, Subject subject) {
         @Override
         public BitSet home(StationLine line, List<Integer> modes) {
             return StationGraph.only(station);
+        }
+
+        @Override
+        public BitSet context(StationLine line, List<Integer> modes) {
+            return home(line, modes);
         }
     }
 

@@ -5,28 +5,24 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.reachline.decide.Board;
-import org.reachline.decide.Question;
-import org.reachline.decide.Ruling;
-import org.reachline.model.Formula;
 import org.reachline.proof.cover.SafetyQuery;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
 import org.reachline.proof.line.Lemmas;
-import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
 
@@ -35,134 +31,174 @@ import org.reachline.proof.line.StationLine;
  * the others. Several clusters may be proved at once.
  */
 final class SafetyProofs {
-    private final Board board;
+    /** A slice with more neighbours gets no larger one for each. */
+    private static final int MOST_SINGLE_NEIGHBOURS = 12;
+
+    private static final int MOST_NARROW_SLICES = 48;
+    private static final int CLOSE_LAYERS = 2;
+
     private final StationLine line;
-    private final SetMultimap<Question, SafetyDuty> needs = LinkedHashMultimap.create();
-    private final SetMultimap<SafetyDuty, Question> neededBy = LinkedHashMultimap.create();
-    /** That a switch never opens, for each one into a mode that no run has entered. */
-    private final Map<LineSwitch, List<SafetyDuty>> closings = new HashMap<>();
-    /** For the stations whose arcs do not show that they are bounded. */
-    private final List<SafetyDuty> bounds = new ArrayList<>();
+    private final OpenDuties open;
+
     /** Those for which a real run has been sought that breaks them. */
     private final Set<SafetyDuty> sought = ConcurrentHashMap.newKeySet();
-    /** With the words for how. */
-    private final Map<SafetyDuty, String> proved = new ConcurrentHashMap<>();
 
-    SafetyProofs(Board board, StationLine line) {
-        this.board = board;
+    /** By duty, the attempts that have ended without a proof of it. */
+    private final Map<SafetyDuty, Set<Attempt>> failed = new ConcurrentHashMap<>();
+
+    /** Invariants are only ever added, so the number of those that speak of a rung's stations stands for them. */
+    private record Attempt(Rung rung, long invariants, Map<Lemmas.Input, List<BitSet>> arrivals) {
+        static Attempt on(Rung rung, Lemmas lemmas) {
+            return new Attempt(
+                    rung,
+                    lemmas.invariants().values().stream()
+                            .flatMap(List::stream)
+                            .filter(invariant -> invariant.readStations().intersects(rung.stations()))
+                            .count(),
+                    lemmas.arrivals());
+        }
+
+        @Override
+        public int hashCode() {
+            return rung.hashCode();
+        }
+    }
+
+    /** Some duties, and the rungs that they are tried on in turn. */
+    private record Ascent(List<Rung> rungs, List<SafetyDuty> duties) {}
+
+    SafetyProofs(OpenDuties open, StationLine line) {
+        this.open = open;
         this.line = line;
-        SafetyDuties duties = new SafetyDuties(board.questions(), line);
-        for (Question question : board.open()) {
-            duties.of(question).ifPresent(all -> {
-                needs.putAll(question, all);
-                all.forEach(duty -> neededBy.put(duty, question));
-                if (all.isEmpty()) {
-                    board.pass(question, new Ruling.Passed(TimeProofs.BY_STRUCTURE));
-                }
-            });
-        }
-        IntStream.range(0, line.modes().size()).forEach(this::addBounds);
-        for (LineSwitch change : line.switches()) {
-            if (!board.isEntered(change.target())) {
-                List<SafetyDuty> closed = duties.always(
-                        change.source(), new Formula.Not(change.declared().guard()));
-                closings.put(change, closed);
-                closed.forEach(duty -> neededBy.put(duty, new Question.NeverEntered(change.target())));
-            }
-        }
     }
 
-    private void addBounds(int mode) {
-        for (int station : line.mode(mode).stations().stream().toArray()) {
-            SafetyDuty duty = new SafetyDuty(mode, new SafetyDuty.Bounded(station));
-            if (line.bounds().isBounded(line.stations().get(station))) {
-                post(duty, TimeProofs.BY_STRUCTURE);
-            } else {
-                bounds.add(duty);
-            }
-        }
-    }
-
-    /** Goes on for as long as new lemmas help. Only the first effort is spent on mere warnings. */
+    /** Goes on for as long as new lemmas help. Each stage is dearer than the one before, so it waits until that has no more lemmas to give. */
     void prove(ModeCluster cluster, Effort effort) {
-        List<SafetyDuty> wanted = Stream.concat(
-                        neededBy.keySet().stream().filter(duty -> isWanted(duty, effort)), bounds.stream())
-                .filter(duty -> cluster.modes.contains(duty.mode()))
-                .toList();
-        Map<SafetyDuty.Subject, BitSet> homes = new HashMap<>();
-        Map<BitSet, List<SafetyDuty>> byHome = wanted.stream()
-                .collect(groupingBy(
-                        duty -> homes.computeIfAbsent(duty.subject(), subject -> subject.home(line, cluster.modes)),
-                        LinkedHashMap::new,
-                        toList()));
-        for (Lemmas before = null; !cluster.lemmas.equals(before); ) {
-            before = cluster.lemmas;
-            byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.slices(home, effort), duties));
-            if (cluster.lemmas.equals(before)) {
-                wanted.stream()
-                        .collect(groupingBy(
-                                duty -> duty.subject().reads().stations(line, cluster.modes),
-                                LinkedHashMap::new,
-                                toList()))
-                        .forEach((named, duties) -> climb(cluster, cluster.rungs.slices(named, effort), duties));
-            }
-            if (cluster.lemmas.equals(before)) {
-                byEachStation(wanted)
-                        .forEach((station, duties) -> climb(cluster, cluster.rungs.slices(station, effort), duties));
-            }
-            if (cluster.lemmas.equals(before)) {
-                climb(cluster, cluster.rungs.commonLines(effort), wanted);
-            }
-            if (cluster.lemmas.equals(before)) {
-                byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.lines(home, effort), duties));
-            }
+        Map<SafetyDuty.Subject, BitSet> known = new HashMap<>();
+        Function<SafetyDuty, BitSet> home =
+                duty -> known.computeIfAbsent(duty.subject(), subject -> subject.home(line, cluster.modes));
+        Function<SafetyDuty, Stream<BitSet>> wideHome =
+                duty -> duty.subject().isShare() ? Stream.of() : Stream.of(home.apply(duty));
+        Function<BitSet, List<Rung>> slices = own -> cluster.rungs.slices(own, effort);
+        List<Function<List<SafetyDuty>, Stream<Ascent>>> stages = List.of(
+                left -> ascents(left, home.andThen(Stream::of), own -> closeSlices(cluster, own, effort)),
+                left -> ascents(left, wideHome, slices),
+                left -> ascents(required(left), wideHome, own -> narrowSlices(cluster, own, effort)),
+                left -> ascents(left, duty -> Stream.of(duty.subject().context(line, cluster.modes)), slices),
+                left -> ascents(required(left), SafetyProofs::eachStationOf, slices),
+                left -> Stream.of(new Ascent(cluster.rungs.commonLines(effort), left)),
+                left -> ascents(left, home.andThen(Stream::of), own -> cluster.rungs.lines(own, effort)));
+        for (int stage = 0; stage < stages.size(); ) {
+            Lemmas before = cluster.lemmas;
+            climb(
+                    cluster,
+                    stages.get(stage)
+                            .apply(open.wantedIn(cluster.modes, effort))
+                            .toList());
+            stage = cluster.lemmas.equals(before) ? stage + 1 : 0;
         }
     }
 
-    /** Any of the stations of a wide clause may be the one that keeps it. A mere warning is not worth the search for that. */
-    private Map<BitSet, List<SafetyDuty>> byEachStation(List<SafetyDuty> duties) {
-        Map<BitSet, List<SafetyDuty>> byStation = new LinkedHashMap<>();
-        for (SafetyDuty duty : duties) {
-            if (duty.subject() instanceof SafetyDuty.Always clause && isOpen(duty) && isWanted(duty, Effort.LINE)) {
-                BitSet read = clause.condition().readStations();
-                if (read.cardinality() > Clauses.FEW_STATIONS) {
-                    read.stream()
-                            .forEach(station -> byStation
-                                    .computeIfAbsent(StationGraph.only(station), _ -> new ArrayList<>())
-                                    .add(duty));
+    private static Stream<Ascent> ascents(
+            List<SafetyDuty> duties, Function<SafetyDuty, Stream<BitSet>> starts, Function<BitSet, List<Rung>> rungs) {
+        Map<BitSet, List<SafetyDuty>> byStart = new LinkedHashMap<>();
+        duties.forEach(duty -> starts.apply(duty)
+                .forEach(start ->
+                        byStart.computeIfAbsent(start, _ -> new ArrayList<>()).add(duty)));
+        return byStart.entrySet().stream().map(own -> new Ascent(rungs.apply(own.getKey()), own.getValue()));
+    }
+
+    /** What keeps one station from harm is mostly one neighbour. What keeps several in step is mostly one that they all deal with, as a lock. */
+    private static List<Rung> closeSlices(ModeCluster cluster, BitSet own, Effort effort) {
+        StationGraph graph = cluster.graph;
+        BitSet common = own.stream()
+                .mapToObj(station -> graph.withNeighboursOf(StationGraph.only(station)))
+                .reduce(graph.stations, StationGraph::both);
+        Stream<BitSet> layers =
+                Stream.iterate(own, graph::withClosestTo).limit(own.cardinality() > 1 ? CLOSE_LAYERS + 1 : 0);
+        return rungsOn(
+                cluster,
+                own,
+                Stream.of(Stream.of(own), withOneOf(common, own), layers).flatMap(some -> some),
+                effort);
+    }
+
+    /** A layer of all neighbours may be too large where two of them in a row would do. */
+    private static List<Rung> narrowSlices(ModeCluster cluster, BitSet own, Effort effort) {
+        UnaryOperator<Stream<BitSet>> grown =
+                slices -> slices.flatMap(slice -> withOneOf(cluster.graph.withNeighboursOf(slice), slice));
+        return rungsOn(
+                cluster,
+                own,
+                grown.apply(grown.apply(Stream.of(own))).distinct().limit(MOST_NARROW_SLICES),
+                effort);
+    }
+
+    private static Stream<BitSet> withOneOf(BitSet others, BitSet slice) {
+        BitSet further = StationGraph.without(others, slice);
+        return further.cardinality() > MOST_SINGLE_NEIGHBOURS
+                ? Stream.of()
+                : further.stream().mapToObj(station -> StationGraph.union(slice, StationGraph.only(station)));
+    }
+
+    /** The whole line has rungs of its own. */
+    private static List<Rung> rungsOn(ModeCluster cluster, BitSet own, Stream<BitSet> slices, Effort effort) {
+        return slices.distinct()
+                .filter(slice -> !slice.equals(cluster.graph.stations))
+                .flatMap(slice -> cluster.rungs.onSlice(own, slice, effort).stream())
+                .toList();
+    }
+
+    /** A mere warning is not worth many slices. */
+    private List<SafetyDuty> required(List<SafetyDuty> duties) {
+        return duties.stream().filter(duty -> open.isWanted(duty, Effort.LINE)).toList();
+    }
+
+    /** Any of the stations of a wide clause may be the one that keeps it. */
+    private static Stream<BitSet> eachStationOf(SafetyDuty duty) {
+        BitSet read = duty.subject() instanceof SafetyDuty.Always clause
+                ? clause.condition().readStations()
+                : new BitSet();
+        return read.cardinality() > Clauses.FEW_STATIONS ? read.stream().mapToObj(StationGraph::only) : Stream.of();
+    }
+
+    /** All take their first rung, then all their second, and so on. So a hopeless duty holds up no other, and cheap lemmas come first. */
+    private void climb(ModeCluster cluster, List<Ascent> ascents) {
+        int height =
+                ascents.stream().mapToInt(ascent -> ascent.rungs.size()).max().orElse(0);
+        for (int level = 0; level < height; level++) {
+            for (Ascent ascent : ascents) {
+                if (level < ascent.rungs.size()) {
+                    tryRung(cluster, ascent.rungs.get(level), ascent.duties);
                 }
             }
         }
-        return byStation;
     }
 
-    /** An invariant that is not judged is still a lemma. */
-    private boolean isWanted(SafetyDuty duty, Effort effort) {
-        return neededBy.get(duty).stream()
-                .anyMatch(question -> board.isOpen(question)
-                        && (effort == Effort.SLICES
-                                || question instanceof Question.InvariantHolds
-                                || board.questions().isRequired(question)));
-    }
-
-    private boolean isOpen(SafetyDuty duty) {
-        return !proved.containsKey(duty)
-                && (duty.subject() instanceof SafetyDuty.Bounded || isWanted(duty, Effort.SLICES));
-    }
-
-    private void climb(ModeCluster cluster, List<Rung> rungs, List<SafetyDuty> duties) {
-        for (Rung rung : rungs) {
-            List<SafetyDuty> left = duties.stream().filter(this::isOpen).toList();
-            if (!left.isEmpty() && cluster.mayFit(SafetyQuery.class, rung)) {
-                attempt(cluster, rung, left);
-            }
-            if (cluster.canGuideRuns(rung) && cluster.mayFit(SafetyQuery.class, rung)) {
-                left.forEach(duty -> seekBreaking(cluster, rung, duty));
-            }
+    private void tryRung(ModeCluster cluster, Rung rung, List<SafetyDuty> duties) {
+        List<SafetyDuty> left = duties.stream()
+                .filter(duty -> open.isWanted(duty, Effort.SLICES))
+                .toList();
+        if (left.isEmpty() || !cluster.mayFit(SafetyQuery.class, rung)) {
+            return;
+        }
+        Attempt now = Attempt.on(rung, cluster.lemmas);
+        List<SafetyDuty> untried = left.stream()
+                .filter(duty -> !failed.getOrDefault(duty, Set.of()).contains(now))
+                .toList();
+        if (!untried.isEmpty() && attempt(cluster, rung, untried)) {
+            untried.stream()
+                    .filter(duty -> open.isWanted(duty, Effort.SLICES))
+                    .forEach(duty ->
+                            failed.computeIfAbsent(duty, _ -> new HashSet<>()).add(now));
+        }
+        if (cluster.canGuideRuns(rung) && cluster.mayFit(SafetyQuery.class, rung)) {
+            left.forEach(duty -> seekBreaking(cluster, rung, duty));
         }
     }
 
-    private void attempt(ModeCluster cluster, Rung rung, List<SafetyDuty> duties) {
+    /** Returns whether the search has come to its end. */
+    private boolean attempt(ModeCluster cluster, Rung rung, List<SafetyDuty> duties) {
         List<SafetyDuty.Subject> subjects =
                 duties.stream().map(SafetyDuty::subject).distinct().toList();
         CoverBuilder builder = cluster.newCover(
@@ -179,9 +215,9 @@ final class SafetyProofs {
                         LinkedHashMap::new,
                         toList()));
         List<List<SafetyDuty>> byIndex = List.copyOf(byCheck.values());
-        List<SafetyDuty> passing = cluster
-                .ask(cover, new SafetyQuery(List.copyOf(byCheck.keySet()), new BitSet(), false, rung.mostZones()), rung)
-                .stream()
+        Optional<SafetyQuery.Doubts> answer = cluster.ask(
+                cover, new SafetyQuery(List.copyOf(byCheck.keySet()), new BitSet(), false, rung.mostZones()), rung);
+        List<SafetyDuty> passing = answer.stream()
                 .flatMap(doubts -> IntStream.range(0, byIndex.size())
                         .filter(index -> !doubts.checks().get(index))
                         .boxed())
@@ -189,17 +225,18 @@ final class SafetyProofs {
                 .toList();
         for (SafetyDuty duty : passing) {
             if (!(duty.subject() instanceof SafetyDuty.Bounded(int station)) || builder.isExact(station)) {
-                post(duty, rung.words());
+                open.post(duty, rung.words());
             }
             if (duty.subject() instanceof SafetyDuty.Always always) {
                 cluster.addInvariant(duty.mode(), always.condition());
             }
         }
+        return answer.isPresent();
     }
 
     /** Seeks a real run once for each duty that is still wanted. It may also show a mode to be entered, or a trigger to come. */
     private void seekBreaking(ModeCluster cluster, Rung rung, SafetyDuty duty) {
-        if (!proved.containsKey(duty) && isWanted(duty, Effort.LINE) && sought.add(duty)) {
+        if (!(duty.subject() instanceof SafetyDuty.Bounded) && open.isWanted(duty, Effort.LINE) && sought.add(duty)) {
             cluster.refuter.seek(cluster, rung, duty.subject().reads(), builder -> {
                 SafetyQuery.Check check = checkOf(duty.subject(), builder);
                 return cover -> new SafetyQuery(
@@ -220,33 +257,5 @@ final class SafetyProofs {
                         builder.signal(taken.sending()).orElseThrow(),
                         builder.signal(taken.taking()).orElseThrow());
         };
-    }
-
-    private void post(SafetyDuty duty, String words) {
-        proved.put(duty, words);
-        if (duty.subject() instanceof SafetyDuty.Bounded(int station)) {
-            board.provedBounded(duty.mode(), line.placesOf(station, duty.mode()));
-        }
-        for (Question question : neededBy.get(duty)) {
-            if (needs.containsKey(question) && needs.get(question).stream().allMatch(proved::containsKey)) {
-                board.pass(question, new Ruling.Passed(words));
-            }
-        }
-    }
-
-    /** Posts the modes to which only switches lead that never open. */
-    void postUnenteredModes() {
-        BitSet mayBeEntered = new BitSet();
-        Traverser.<Integer>forGraph(mode -> line.switchesFrom(mode).stream()
-                        .filter(change -> !closings.containsKey(change)
-                                || !proved.keySet().containsAll(closings.get(change)))
-                        .map(LineSwitch::target)
-                        .toList())
-                .breadthFirst(line.model().initial())
-                .forEach(mayBeEntered::set);
-        IntStream.range(0, line.modes().size())
-                .filter(mode -> !mayBeEntered.get(mode))
-                .forEach(mode ->
-                        board.pass(new Question.NeverEntered(mode), new Ruling.Passed("no switch to it opens")));
     }
 }

@@ -87,7 +87,7 @@ final class LemmaComparison {
                 runs,
                 new Refuter(board, runs, nets, 0));
         new AssumptionProofs(cluster, ArrivalGuess.of(line, boundaries, nets)).prove(Effort.LINE);
-        new SafetyProofs(board, line).prove(cluster, Effort.LINE);
+        new SafetyProofs(new OpenDuties(board, line), line).prove(cluster, Effort.LINE);
         return cluster;
     }
 

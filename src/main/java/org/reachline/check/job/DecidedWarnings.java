@@ -7,7 +7,6 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,11 +14,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.decide.Board;
+import org.reachline.decide.IdleTransitions;
 import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Configuration;
-import org.reachline.model.DeclaredTransition;
 import org.reachline.model.Move;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.UnkeptInstance;
@@ -177,29 +176,8 @@ final class DecidedWarnings {
         }
     }
 
-    /** A transition is warned of only if it rests in all configurations, so one firing settles it. */
     private void doubtTransitions() {
-        List<List<DeclaredTransition>> declared =
-                nets.stream().map(DeclaredTransition::in).toList();
-        Set<DeclaredTransition> fired = new HashSet<>();
-        configurations()
-                .forEach(index -> board.fired(index).stream()
-                        .forEach(one -> fired.add(declared.get(index).get(one))));
-        // Only a transition that some configuration judges can be warned of. Any other that has it may still fire it.
-        Set<DeclaredTransition> judged = new HashSet<>();
-        Set<DeclaredTransition> mayFire = new HashSet<>();
-        configurations().filter(index -> !board.isNeverEntered(index)).forEach(index -> {
-            if (!questions.allows(Allowance.NEVER_FIRES, index)) {
-                judged.addAll(declared.get(index));
-            }
-            BitSet never = board.neverFiring(index);
-            IntStream.range(0, declared.get(index).size())
-                    .filter(one -> !never.get(one))
-                    .forEach(one -> mayFire.add(declared.get(index).get(one)));
-        });
-        boolean anyOpen = Sets.difference(Sets.intersection(judged, mayFire), fired).stream()
-                .anyMatch(transition -> !questions.parsed().findingRules().allowsNeverFiring(transition));
-        if (anyOpen || !board.trustsDeciders()) {
+        if (!new IdleTransitions(board).inDoubt().isEmpty() || !board.trustsDeciders()) {
             doubtEverywhere(Allowance.NEVER_FIRES);
         }
     }

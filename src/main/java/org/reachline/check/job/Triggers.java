@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
-import org.reachline.model.Property;
 import org.reachline.model.language.text.Allowance;
 
 /** What a board knows of the properties that may hold only because their triggers never come. */
@@ -52,8 +51,7 @@ record Triggers(Board board) {
     }
 
     private List<String> family(int index) {
-        Property property = board.questions().properties().get(index);
-        return List.of(property.name(), property.family());
+        return board.questions().familyOf(index);
     }
 
     private boolean isPassed(Question question) {

@@ -118,7 +118,7 @@ public final class StationLine {
         return LineCondition.of(Logic.replace(renumbered, test -> simplified(test, own)), this::stationOf);
     }
 
-    int stationOf(int place) {
+    public int stationOf(int place) {
         return stationOfPlace[place];
     }
 

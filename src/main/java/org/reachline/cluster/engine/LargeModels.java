@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import org.reachline.cluster.policy.ModelRoom;
 
 /**
  * Keeps a node from holding more large models than its heap has room for. A job asks for room only when its first step gets a thread, so
@@ -85,11 +86,9 @@ final class LargeModels {
     }
 
     private boolean hasRoomFor(String owner) {
-        long takenBytes = seated.stream()
-                .mapToLong(seat -> seat.bytes > 0 ? seat.bytes : lastBytes)
-                .sum();
-        return takenBytes < roomBytes
-                || (takenBytes < 2 * roomBytes && seated.stream().noneMatch(seat -> seat.owner.equals(owner)));
+        ModelRoom room = new ModelRoom(roomBytes);
+        seated.forEach(seat -> room.add(seat.owner, seat.bytes > 0 ? seat.bytes : lastBytes));
+        return room.admits(owner);
     }
 
     /** The steps that were turned away queue for a thread again. */

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.reachline.testing.KnownIssue;
 
 class LargeModelsTest {
     private static final long ROOM_BYTES = 100;
@@ -50,7 +49,6 @@ class LargeModelsTest {
     }
 
     @Test
-    @KnownIssue(because = "one owner's weight may take the others' share too", failsWith = "first of Bob")
     void norForModelsThatOutweighTheHeap() {
         night(1, 10 * ROOM_BYTES);
         submit("bob", "first of Bob", 1);

@@ -13,6 +13,11 @@ public interface Job {
         return Progress.NONE;
     }
 
+    /** Completes if it has worked in vain for so long that untried jobs go before it. */
+    default CompletableFuture<Void> setAside() {
+        return new CompletableFuture<>();
+    }
+
     /** Ends the job as cancelled, unless it has ended. */
     void cancel();
 }

@@ -10,6 +10,7 @@ import org.reachline.model.task.FailureWithWitnesses;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.StopSignal;
 import org.reachline.platform.failure.NoVerdictException;
 
 /** A task that is being answered. Thread-safe, and no method blocks. */
@@ -80,6 +81,11 @@ public interface TaskRun {
 
     /** Makes a planner's composition save what it has found, and end as interrupted within seconds. */
     default void suspendComposing() {}
+
+    /** Returns the signal that parks all its threads, if it is a composition or the deciders'. */
+    default Optional<StopSignal> stopSignal() {
+        return Optional.empty();
+    }
 
     /** Says that the answer is no longer wanted. */
     void cancel();

@@ -25,6 +25,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.concurrent.CpuMeter;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.concurrent.StopSignal;
 import org.reachline.platform.failure.Defects;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
@@ -53,11 +54,12 @@ final class DecidingRun implements TaskRun {
     private final AtomicBoolean changed = new AtomicBoolean(true);
     private final Stopwatch sinceInterim = Stopwatch.createStarted();
     private final CpuMeter meter = new CpuMeter();
+    private final StopSignal signal = new StopSignal();
 
     private volatile @Nullable Board board;
     private volatile MemoryAccount memory;
     private volatile int cores;
-    private volatile boolean cancelled;
+
     private volatile boolean givenUp;
 
     /** Whether the board has had a ruling since the last look at the run's progress. */
@@ -101,9 +103,9 @@ final class DecidingRun implements TaskRun {
     /** Does the run's work on the calling thread. */
     void complete(Supplier<Answer> work) {
         try {
-            answer.complete(Interruption.call(() -> cancelled, () -> meter.call(work)));
+            answer.complete(Interruption.call(signal::stopsHere, () -> meter.call(work)));
         } catch (RuntimeException | Error failure) {
-            answer.completeExceptionally(cancelled ? Failures.cancelled() : Failures.cause(failure));
+            answer.completeExceptionally(signal.isCancelled() ? Failures.cancelled() : Failures.cause(failure));
         }
     }
 
@@ -206,7 +208,12 @@ final class DecidingRun implements TaskRun {
     }
 
     @Override
+    public Optional<StopSignal> stopSignal() {
+        return Optional.of(signal);
+    }
+
+    @Override
     public void cancel() {
-        cancelled = true;
+        signal.cancel();
     }
 }

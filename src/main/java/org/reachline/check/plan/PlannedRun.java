@@ -30,6 +30,7 @@ import org.reachline.model.task.Task;
 import org.reachline.model.task.TraceAllowance;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.concurrent.StopSignal;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.GraphManifest;
@@ -63,7 +64,7 @@ final class PlannedRun implements TaskRun {
     private volatile List<Member> members;
     private volatile @Nullable Exploration exploration;
     private volatile @Nullable ComposingBudget composition;
-    private volatile boolean cancelled;
+    private final StopSignal signal = new StopSignal();
     private volatile boolean suspending;
     private volatile @Nullable Progress tracing;
     private volatile List<Sighting> queried = List.of();
@@ -195,8 +196,13 @@ final class PlannedRun implements TaskRun {
     }
 
     @Override
+    public Optional<StopSignal> stopSignal() {
+        return role.composes() ? Optional.of(signal) : Optional.empty();
+    }
+
+    @Override
     public void cancel() {
-        cancelled = true;
+        signal.cancel();
         stopExploring();
     }
 
@@ -212,7 +218,7 @@ final class PlannedRun implements TaskRun {
     /** Does some of the run's work, which is interrupted when the run is cancelled. */
     <T> T unlessCancelled(Supplier<T> work) {
         try {
-            return Interruption.call(() -> cancelled, work);
+            return Interruption.call(signal::stopsHere, work);
         } catch (CancellationException interrupted) {
             throwIfCancelled();
             throw interrupted;
@@ -220,7 +226,7 @@ final class PlannedRun implements TaskRun {
     }
 
     void throwIfCancelled() {
-        if (cancelled) {
+        if (signal.stopsHere()) {
             throw Failures.cancelled();
         }
     }

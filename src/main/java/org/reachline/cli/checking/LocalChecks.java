@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,8 @@ import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.memory.JobBudget;
 
-/** Checks on this machine. The old model, if any, is checked once for all. A model that meets a full heap beside others is tried again alone. */
+/** Checks on this machine. The old model, if any, is checked once for all. A model that meets a full heap beside others is tried again alone,
+ * and one that has given way to untried models is read again after them. */
 final class LocalChecks implements Checks {
     private final LocalChecker checker;
     private final CheckOptions options;
@@ -83,7 +85,29 @@ final class LocalChecks implements Checks {
             };
             Job job = checker.check(name, age.elapsed(), spent, model, wishes);
             progress = job::progress;
-            var _ = job.result()
+            AtomicBoolean displaced = new AtomicBoolean();
+            // The others wait for the old model's result in their seats.
+            if (old == null || before != null) {
+                var _ = job.setAside()
+                        .thenRun(() -> seat.offer(() -> {
+                            displaced.set(true);
+                            finishers.execute(job::cancel);
+                        }));
+            }
+            var _ = job.result().thenAccept(own -> {
+                if (displaced.get() && own.status() == Status.CANCELLED) {
+                    Progress shown = job.progress();
+                    progress = () -> shown;
+                    open.enterAgain(next -> attempt(next, spent));
+                    seat.leave();
+                } else {
+                    conclude(own, seat);
+                }
+            });
+        }
+
+        private void conclude(Result found, OpenModels.Seat seat) {
+            var _ = CompletableFuture.completedFuture(found)
                     .thenCompose(own -> compared(own, seat))
                     .exceptionally(failure -> CommandFailures.asResultWithoutJob(name, failure, before != null))
                     .thenAcceptAsync(outcome -> finish(outcome, seat), finishers)

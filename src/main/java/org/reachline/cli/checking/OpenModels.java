@@ -1,5 +1,7 @@
 package org.reachline.cli.checking;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Queue;
@@ -7,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the models of a local check into the heap in order, as it has room for them. Each stays from its reading until it has been
@@ -22,12 +25,18 @@ final class OpenModels {
     private final Queue<Consumer<Seat>> waitingToBeAlone = new ArrayDeque<>();
     private final Set<Seat> seats = new HashSet<>();
     private final Set<Seat> unread = new HashSet<>();
+
+    /** Those that have given their seats to untried models, and come in again after all of those. */
+    private final Queue<Consumer<Seat>> displaced = new ArrayDeque<>();
+
     private long takenBytes;
 
     /** One model's part of the heap. */
     final class Seat {
         private long bytes = RESULT_BYTES;
         private boolean alone;
+        private boolean leaving;
+        private @Nullable Runnable givingWay;
         private volatile boolean shared;
         private Future<?> awaited = CompletableFuture.completedFuture(null);
 
@@ -55,6 +64,14 @@ final class OpenModels {
             }
         }
 
+        /** Tells that the model has worked in vain for a while. The action, which must not block, is to make it leave if an untried one lacks room. */
+        void offer(Runnable action) {
+            synchronized (OpenModels.this) {
+                givingWay = action;
+                admitMore();
+            }
+        }
+
         void leave() {
             synchronized (OpenModels.this) {
                 unread.remove(this);
@@ -76,6 +93,12 @@ final class OpenModels {
         admitMore();
     }
 
+    /** The same for a model that has given way. */
+    synchronized void enterAgain(Consumer<Seat> start) {
+        displaced.add(start);
+        admitMore();
+    }
+
     /** Calls {@code start} once no other model is at work, and lets none in until this one has left. */
     synchronized void enterAlone(Consumer<Seat> start) {
         waitingToBeAlone.add(start);
@@ -88,6 +111,15 @@ final class OpenModels {
         }
         while (!waiting.isEmpty() && hasRoom()) {
             waiting.remove().accept(newSeat(false));
+        }
+        while (!displaced.isEmpty() && hasRoom()) {
+            displaced.remove().accept(newSeat(false));
+        }
+        if (!waiting.isEmpty() && takenBytes >= roomBytes && seats.stream().noneMatch(seat -> seat.leaving)) {
+            seats.stream().filter(seat -> seat.givingWay != null).findAny().ifPresent(seat -> {
+                seat.leaving = true;
+                requireNonNull(seat.givingWay).run();
+            });
         }
     }
 

@@ -33,6 +33,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     private final MemoryPool memory;
     private final ReplicatedStore store;
     private final Planner planner;
+    private final ParkedRuns parking;
     private final NodeExplorer explorer;
     private final DiskWatch disk;
     private final SpeedMeter speed;
@@ -51,6 +52,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
         planner = new Planner(store, memory);
+        parking = new ParkedRuns(memory);
         explorer = new NodeExplorer(
                 transport,
                 folder.resolve(DiskWatch.CHECKPOINTS),
@@ -86,7 +88,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public Driver drive(JobSpec spec, Duration age, Duration spent, TaskRequests requests) {
-        LargeModels.Seat seat = largeModels.seatFor(spec.owner());
+        LargeModels.Seat seat = largeModels.seatFor(spec.owner(), requests::weigh);
         JobThreads.OfJob threads = spec.sources().areSmall()
                 ? jobThreads.forShortText(() -> readBoth(spec.unpack().sources()), seat, age)
                 : jobThreads.forLargeModel(seat, age);
@@ -105,7 +107,11 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     @Override
     public Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints) {
         return new PlannedAttempt(
-                attempt, planner::start, assignment -> explorer.start(assignment, checkpoints), store::isDisturbed);
+                attempt,
+                planner::start,
+                parking,
+                assignment -> explorer.start(assignment, checkpoints),
+                store::isDisturbed);
     }
 
     @Override
@@ -115,6 +121,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public void abort(String run, long attempt) {
+        parking.abort(run, attempt);
         explorer.abort(run, attempt);
     }
 
@@ -129,7 +136,13 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     }
 
     @Override
+    public Set<String> parkedRuns() {
+        return parking.tasks();
+    }
+
+    @Override
     public void discard(String run) {
+        parking.discard(run);
         explorer.discard(run);
     }
 
@@ -174,6 +187,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     public void finishWork() {
         speed.close();
         jobThreads.abandon();
+        parking.endAll();
         disk.close();
         explorer.close();
         planner.close();

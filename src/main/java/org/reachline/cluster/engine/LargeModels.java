@@ -9,7 +9,8 @@ import org.reachline.cluster.policy.ModelRoom;
 
 /**
  * Keeps a node from holding more large models than its heap has room for. A job asks for room only when its first step gets a thread, so
- * jobs keep their order as long as there is some. A further share is kept for owners that hold none. Thread-safe.
+ * jobs keep their order as long as there is some. A further share is kept for owners that hold none. The leader deals jobs by the same rule, so they wait here
+ * only if they prove heavier than it has guessed. Thread-safe.
  */
 final class LargeModels {
     private final long roomBytes;
@@ -19,14 +20,21 @@ final class LargeModels {
     /** A model that is being read is taken to be like the last. */
     private long lastBytes;
 
+    /** Hears what a job's models take, and how much room there is for all. It does not block. */
+    interface Scale {
+        void weigh(long modelBytes, long roomBytes);
+    }
+
     /** One job's part of the heap, from its first step until it leaves. */
     final class Seat {
         private final String owner;
+        private final Scale scale;
         private long bytes;
         private boolean left;
 
-        private Seat(String owner) {
+        private Seat(String owner, Scale scale) {
             this.owner = owner;
+            this.scale = scale;
         }
 
         /** Returns an executor that holds the job's steps back until it has room. They take no thread meanwhile. */
@@ -63,6 +71,7 @@ final class LargeModels {
                 }
                 bytes += modelBytes;
                 lastBytes = modelBytes;
+                scale.weigh(bytes, roomBytes);
             }
             callBack();
         }
@@ -81,8 +90,8 @@ final class LargeModels {
         roomBytes = heapBytes / 2;
     }
 
-    Seat seatFor(String owner) {
-        return new Seat(owner);
+    Seat seatFor(String owner, Scale scale) {
+        return new Seat(owner, scale);
     }
 
     private boolean hasRoomFor(String owner) {

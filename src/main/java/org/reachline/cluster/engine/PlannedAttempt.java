@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
@@ -43,37 +44,51 @@ public final class PlannedAttempt implements Engine.Coordinator {
     private final CompletableFuture<TaskEnding> ending = new CompletableFuture<>();
     private final TaskRun run;
     private final boolean local;
+    private final ParkedRuns parking;
+    private final int taskBytes;
+
+    /** What it had when its turn ended. Its run may then be parked or another attempt's, and is asked nothing more. */
+    private volatile @Nullable LastWords lastWords;
+
     private volatile boolean maySpill;
     /** The latest order, since those that wait for the exploration reach it in any order. */
     private volatile long checkpointMillis;
 
-    public PlannedAttempt(AttemptSpec attempt, TaskStarter planner, Function<Assignment, Exploration> explorer) {
-        this(attempt, planner, explorer, () -> false);
+    private record LastWords(Progress progress, Optional<Answer> interim) {}
+
+    public PlannedAttempt(
+            AttemptSpec attempt, TaskStarter planner, ParkedRuns parking, Function<Assignment, Exploration> explorer) {
+        this(attempt, planner, parking, explorer, () -> false);
     }
 
     PlannedAttempt(
             AttemptSpec attempt,
             TaskStarter planner,
+            ParkedRuns parking,
             Function<Assignment, Exploration> explorer,
             BooleanSupplier storeIsDisturbed) {
+        this.parking = parking;
         this.storeIsDisturbed = storeIsDisturbed;
         this.attempt = attempt;
         TaskSpec spec = attempt.task();
         local = spec.task().held() != null;
         maySpill = attempt.maySpill();
         byte[] task = spec.task().unpack();
-        run = planner.start(task, spec.options(), attempt.role(), attempt.members(), members -> {
-            exploration.complete(explorer.apply(new Assignment(
-                    spec.run(),
-                    attempt.number(),
-                    task,
-                    spec.options(),
-                    members,
-                    attempt.spares(),
-                    () -> maySpill,
-                    new PastFaults(attempt.afterFailure() && !local, attempt.lastTry(), attempt.absentMillis()))));
-            return exploration.join();
-        });
+        taskBytes = task.length;
+        run = parking.resume(attempt)
+                .orElseGet(() -> planner.start(task, spec.options(), attempt.role(), attempt.members(), members -> {
+                    exploration.complete(explorer.apply(new Assignment(
+                            spec.run(),
+                            attempt.number(),
+                            task,
+                            spec.options(),
+                            members,
+                            attempt.spares(),
+                            () -> maySpill,
+                            new PastFaults(
+                                    attempt.afterFailure() && !local, attempt.lastTry(), attempt.absentMillis()))));
+                    return exploration.join();
+                }));
         if (attempt.afterFailure() && !local) {
             var _ = exploration.thenAccept(Exploration::expectFaults);
         }
@@ -90,7 +105,8 @@ public final class PlannedAttempt implements Engine.Coordinator {
 
     @Override
     public Progress progress() {
-        Progress progress = run.progress();
+        LastWords last = lastWords;
+        Progress progress = last == null ? run.progress() : last.progress();
         Estimate estimate = attempt.task().estimate(attempt.role().composes());
         return progress.phase() != Progress.Phase.TRACING && progress.cpuMillis() < WIDENING_PART * estimate.cpuMillis()
                 ? progress.withUsefulCores(Math.max(estimate.usefulCores(), progress.usefulCores()))
@@ -111,7 +127,8 @@ public final class PlannedAttempt implements Engine.Coordinator {
 
     @Override
     public Optional<Answer> interim() {
-        return run.interim();
+        LastWords last = lastWords;
+        return last == null ? run.interim() : last.interim();
     }
 
     @Override
@@ -145,8 +162,28 @@ public final class PlannedAttempt implements Engine.Coordinator {
     }
 
     @Override
+    public void yieldTurn() {
+        if (ending.isDone()) {
+            return;
+        }
+        LastWords last = new LastWords(run.progress(), run.interim());
+        boolean parked = parking.park(attempt, taskBytes, run);
+        if (!parked && !attempt.task().decides()) {
+            suspend();
+            return;
+        }
+        lastWords = last;
+        ending.complete(new TaskEnding.Interrupted("its turn is over"));
+        if (!parked) {
+            run.cancel();
+        }
+    }
+
+    @Override
     public void cancel() {
-        run.cancel();
+        if (lastWords == null) {
+            run.cancel();
+        }
     }
 
     private TaskEnding answered(Answer answer) {

@@ -39,7 +39,7 @@ import org.reachline.states.part.PartStore;
  * Checks any number of models side by side on this machine, within a number of threads and a memory limit. Thread-safe.
  */
 public final class LocalChecker implements AutoCloseable {
-    /** Models are read only as they are needed to keep the threads busy, since each takes room. */
+    /** Models are read only as they are needed to keep the threads busy, since each takes room. Those that are set aside do not count. */
     private static final int OPEN_JOBS_PER_THREAD = 4;
 
     /** These read models faster than their tasks are answered. More only slow each other while the code is cold. */
@@ -66,6 +66,7 @@ public final class LocalChecker implements AutoCloseable {
             LocalJob job,
             AtomicReference<Progress> shown,
             AtomicReference<UnaryOperator<Result>> costing,
+            CompletableFuture<Void> setAside,
             CompletableFuture<Result> result)
             implements Job {
         Check(String id, CheckOptions options, LocalJob job) {
@@ -75,6 +76,7 @@ public final class LocalChecker implements AutoCloseable {
                     job,
                     new AtomicReference<>(Progress.NONE),
                     new AtomicReference<>(UnaryOperator.identity()),
+                    new CompletableFuture<>(),
                     new CompletableFuture<>());
             var _ = job.result()
                     .thenAccept(last ->
@@ -165,11 +167,12 @@ public final class LocalChecker implements AutoCloseable {
                     check.costing().set(runner::withCost);
                     job.begin(runner, runner.metering(drivers.forNextJob(job::fail)));
                 },
-                check.shown()::set);
-        var _ = job.result()
+                check.shown()::set,
+                check.setAside());
+        var _ = job.result().thenRunAsync(() -> cluster.end(check.id()), cluster);
+        var _ = CompletableFuture.anyOf(job.result(), check.setAside())
                 .thenRunAsync(
                         () -> {
-                            cluster.end(check.id());
                             openJobs--;
                             openMore();
                         },

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskStarter;
+import org.reachline.cluster.engine.ParkedRuns;
 import org.reachline.cluster.engine.PlannedAttempt;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.worker.Engine;
@@ -28,6 +29,7 @@ final class LocalEngine implements TaskEngine {
     private final Explorations explorer;
     private final Consumer<byte[]> discarder;
     private final MemoryPool memory;
+    private final ParkedRuns parking;
 
     /** By attempt. Each completes once an exploration has let go of its memory and files, which may be after its attempt has ended. */
     private final Map<Long, CompletableFuture<?>> exploring = new ConcurrentHashMap<>();
@@ -45,11 +47,12 @@ final class LocalEngine implements TaskEngine {
         this.explorer = explorer;
         this.discarder = discarder;
         this.memory = memory;
+        parking = new ParkedRuns(memory);
     }
 
     @Override
     public Engine.Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints) {
-        return new PlannedAttempt(attempt, planner, assignment -> {
+        return new PlannedAttempt(attempt, planner, parking, assignment -> {
             Exploration exploration = explorer.start(assignment, attempt.afterFailure(), entry -> {
                 var _ = checkpoints.commit(entry);
             });
@@ -75,7 +78,13 @@ final class LocalEngine implements TaskEngine {
     }
 
     @Override
+    public Set<String> parkedRuns() {
+        return parking.tasks();
+    }
+
+    @Override
     public void discard(String run) {
+        parking.discard(run);
         Optional.ofNullable(interrupted.remove(run)).ifPresent(discarder);
     }
 
@@ -86,6 +95,7 @@ final class LocalEngine implements TaskEngine {
 
     /** Waits briefly for the explorations that were told to end, and deletes the checkpoints that are left. */
     void clearAway() {
+        parking.endAll();
         CompletableFuture.allOf(exploring.values().toArray(CompletableFuture<?>[]::new))
                 .completeOnTimeout(null, CLEARING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();

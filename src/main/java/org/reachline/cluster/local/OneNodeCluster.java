@@ -49,7 +49,7 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
     private static final long TICK_MILLIS = 50;
     private static final String NODE = LocalExplorer.SELF.name();
 
-    private record Driven(LedgerEntry entry, Consumer<Progress> watcher) {}
+    private record Driven(LedgerEntry entry, Consumer<Progress> watcher, CompletableFuture<Void> setAside) {}
 
     private final ScheduledThreadPoolExecutor thread = new SchedulingThread("local-cluster");
     private final Queue<LeaderOrder> orders = new ArrayDeque<>();
@@ -85,10 +85,15 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
                 new CompositeMeterRegistry());
     }
 
-    /** Answers the tasks that a job asks for, and shows their progress, until the job is {@link #end}ed. */
-    void drive(String id, CheckOptions options, Consumer<Engine.TaskRequests> job, Consumer<Progress> watcher) {
+    /** Answers the tasks that a job asks for, and shows their progress, until the job is {@link #end}ed. See {@link org.reachline.check.Job#setAside}. */
+    void drive(
+            String id,
+            CheckOptions options,
+            Consumer<Engine.TaskRequests> job,
+            Consumer<Progress> watcher,
+            CompletableFuture<Void> setAside) {
         LedgerEntry entry = new LedgerEntry(new JobRecord(id, id, "", "", options, "", admitted++, 0, 0, false));
-        jobs.put(id, new Driven(entry, watcher));
+        jobs.put(id, new Driven(entry, watcher, setAside));
         DriverId driver = scheduler.admitDriven(entry, NODE);
         work.drive(driver, List.of(), requests -> {
             job.accept(requests);
@@ -158,6 +163,11 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
         exchange(work.progress());
         scheduler.review();
         jobs.forEach(this::showProgress);
+        jobs.forEach((id, job) -> {
+            if (!job.setAside().isDone() && scheduler.isSetAside(id)) {
+                job.setAside().complete(null);
+            }
+        });
         flushAfter(0);
     }
 

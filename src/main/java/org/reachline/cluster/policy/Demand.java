@@ -15,6 +15,7 @@ import org.reachline.model.task.Progress;
  * @param lostCores while it waits, those that it held until its attempt failed; otherwise 0
  * @param stateMillis for how long it has been running, or waiting
  * @param steadyMillis for how long it has held its present cores
+ * @param staleness 0 if it is untried or has lately gained something, and the higher the longer it has worked in vain. It yields to its owner's tasks that are less stale.
  */
 public record Demand(
         String owner,
@@ -27,7 +28,8 @@ public record Demand(
         int lostCores,
         long stateMillis,
         long steadyMillis,
-        TaskTurn turn) {
+        TaskTurn turn,
+        int staleness) {
     /** Returns the fewest cores that it can run on. */
     public int coresForMemory(Capacity capacity) {
         long cores = (long) Math.ceil(progress.memoryBytes() / (Progress.MEMORY_FILL * capacity.bytesPerCore()));

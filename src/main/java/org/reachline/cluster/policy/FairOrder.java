@@ -15,6 +15,8 @@ import java.util.Map;
  * its longest task first. Between owners the shorter task goes first, where a task counts as longer for each that its owner runs or has ahead of it.
  * All count as shorter the longer they have waited. So owners take turns, and no task waits for ever.
  *
+ * <p>Before all that, an owner's tasks go by their {@link Demand#staleness}.
+ *
  * <p>Jobs that share a task share its work, and it has the place of the shortest of them.
  */
 final class FairOrder {
@@ -52,7 +54,9 @@ final class FairOrder {
         // An owner's weights never fall, so that its tasks keep their order.
         Map<String, Double> heaviest = new HashMap<>();
         List<Ranked> ranked = new ArrayList<>(waiting.size());
-        for (Grant grant : new FairOrder().shortestJobFirst(waiting)) {
+        List<Grant> inOrder = new FairOrder().shortestJobFirst(waiting);
+        inOrder.sort(Comparator.comparingInt(grant -> grant.demand.staleness()));
+        for (Grant grant : inOrder) {
             String owner = grant.demand.owner();
             double weight = agedMillis(grant) * (1 + ahead.add(owner, 1));
             ranked.add(new Ranked(grant, heaviest.merge(owner, weight, Math::max)));

@@ -16,6 +16,8 @@ final class Grant {
 
     private static final int TRANSFERS_PER_TURN = 5;
 
+    private static final double PART_AT_STAKE_IF_PARKED = 0.25;
+
     final Demand demand;
     final double remainingMillis;
     final int leastCores;
@@ -80,12 +82,41 @@ final class Grant {
         return demand.outlook().speedUp().on(Math.clamp(group, 1, usefulCores));
     }
 
-    /** Only a search has checkpoints. To stop any other phase would throw its work away. */
+    /** Only a search can be saved at any moment. To stop any other phase may throw some work away. */
     boolean searching() {
         return demand.running() && demand.progress().phase() == Progress.Phase.SEARCHING;
     }
 
     boolean suspendable() {
         return searching() && demand.turn().over(demand.stateMillis(), turnMillis);
+    }
+
+    /** Whether it may be stopped now for a good reason, whatever it is doing. */
+    boolean hasHadItsTurn() {
+        return demand.running()
+                && switch (demand.progress().phase()) {
+                    case PREPARING, RESTORING -> false;
+                    case SEARCHING -> suspendable();
+                    case DECIDING, COMPOSING, COUNTING, JUDGING, TRACING ->
+                        demand.turn().overWithoutSearch(demand.stateMillis(), turnMillis);
+                };
+    }
+
+    /** Returns what it may lose by being stopped. A proof or a composition is mostly parked, while the work after a search goes back to the last checkpoint. */
+    double millisAtStake() {
+        return switch (demand.progress().phase()) {
+            case PREPARING, RESTORING, SEARCHING -> 0;
+            case DECIDING, COMPOSING -> PART_AT_STAKE_IF_PARKED * demand.stateMillis();
+            case COUNTING, JUDGING, TRACING -> (double) demand.stateMillis();
+        };
+    }
+
+    boolean hasOwnerOf(Grant other) {
+        return demand.owner().equals(other.demand.owner());
+    }
+
+    /** Whether it has worked in vain for far longer than another task of its owner. */
+    boolean isStalerThan(Grant other) {
+        return demand.staleness() > other.demand.staleness() && hasOwnerOf(other);
     }
 }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** When running tasks are suspended for a waiting one, and which. None is before it has had its turn. */
 final class Preemption {
@@ -55,8 +56,7 @@ final class Preemption {
         if (waiter.demand.stateMillis() < PATIENCE_MILLIS) {
             return List.of();
         }
-        Multiset<String> cores = HashMultiset.create();
-        grants.forEach(grant -> cores.add(grant.demand.owner(), grant.cores));
+        Multiset<String> cores = coresByOwner(grants);
         int fairCores = 2 * (cores.count(waiter.demand.owner()) + waiter.leastCores);
         List<Grant> favoured = grants.stream()
                 .filter(grant -> grant.bulky
@@ -70,14 +70,31 @@ final class Preemption {
                 .toList();
     }
 
+    /** Whether a task may be stopped for a waiter. Work other than a search yields only to work that is less stale, or to an owner who would still have no more cores than its own. */
+    static Predicate<Grant> mayYieldTo(Grant waiter, List<Grant> grants) {
+        Multiset<String> cores = coresByOwner(grants);
+        int wantedCores = cores.count(waiter.demand.owner()) + waiter.leastCores;
+        return grant -> grant.suspendable()
+                || (grant.hasHadItsTurn()
+                        && (grant.demand.staleness() > waiter.demand.staleness()
+                                || cores.count(grant.demand.owner()) > wantedCores));
+    }
+
+    private static Multiset<String> coresByOwner(List<Grant> grants) {
+        Multiset<String> cores = HashMultiset.create();
+        grants.forEach(grant -> cores.add(grant.demand.owner(), grant.cores));
+        return cores;
+    }
+
     /**
-     * Picks tasks that free so many cores, if there are enough: those that hold most, and of those the ones with least
+     * Picks tasks that free so many cores, if there are enough: those that lose least by it, then those that hold most, and of those the ones with least
      * left, which are off the critical path.
      */
     static Optional<List<Grant>> victims(int cores, List<Grant> candidates) {
         Iterator<Grant> next = candidates.stream()
-                .filter(grant -> grant.cores > 0 && grant.suspendable())
-                .sorted(Comparator.<Grant>comparingInt(grant -> -grant.cores)
+                .filter(grant -> grant.cores > 0)
+                .sorted(Comparator.comparingDouble(Grant::millisAtStake)
+                        .thenComparingInt(grant -> -grant.cores)
                         .thenComparingDouble(grant -> grant.remainingMillis))
                 .iterator();
         List<Grant> victims = new ArrayList<>();

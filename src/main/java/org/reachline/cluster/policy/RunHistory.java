@@ -41,6 +41,7 @@ public final class RunHistory {
     private long observedAtMillis;
     private long unchangedMillis;
     private long advancedCpuMillis;
+    private long formerCpuMillis;
     private long deadlineMillis = FIRST_DEADLINE_MILLIS;
 
     public RunHistory(Estimate estimate, long nowMillis) {
@@ -60,6 +61,7 @@ public final class RunHistory {
             turns.beginAttempt();
         } else if (heldCores > 0 && cores == 0) {
             turns.endAttempt();
+            formerCpuMillis = reported.cpuMillis();
         }
         if (heldCores == 0 || cores == 0) {
             stateSinceMillis = nowMillis;
@@ -104,6 +106,9 @@ public final class RunHistory {
     /** Takes the latest progress of its attempt. Until that has caught up with the former one, the former's counts. */
     public void observe(Progress progress, long nowMillis) {
         long gapMillis = Math.min(LONGEST_GAP_MILLIS, nowMillis - observedAtMillis);
+        if (resumesInPlace(progress)) {
+            turns.carryOn();
+        }
         turns.spend(progress.phase(), gapMillis);
         if (advanced(progress)) {
             unchangedMillis = 0;
@@ -156,7 +161,13 @@ public final class RunHistory {
 
     /** Returns its demand for a group between these sizes, of which the least prevails. It claims no lost group that was larger. */
     public Demand demand(
-            String owner, Collection<?> jobs, boolean needed, int leastCores, int mostCores, long nowMillis) {
+            String owner,
+            Collection<?> jobs,
+            boolean needed,
+            int staleness,
+            int leastCores,
+            int mostCores,
+            long nowMillis) {
         Progress progress = known.usefulCores() <= mostCores
                 ? known
                 : new Progress(
@@ -177,7 +188,15 @@ public final class RunHistory {
                 lostCores <= mostCores ? lostCores : 0,
                 stateMillis(nowMillis),
                 nowMillis - steadySinceMillis,
-                turns.turn());
+                turns.turn(),
+                staleness);
+    }
+
+    /** Whether an attempt's first word is of all the work of the one before, which was parked. */
+    private boolean resumesInPlace(Progress progress) {
+        return known.phase() == Phase.PREPARING
+                && progress.phase().mayBeParked()
+                && progress.cpuMillis() >= formerCpuMillis;
     }
 
     private long allowedMillis() {

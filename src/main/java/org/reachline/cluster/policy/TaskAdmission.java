@@ -4,9 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -26,15 +29,28 @@ final class TaskAdmission {
     /** Short tasks may share this part of the cores, and a speculative one, which may be unbounded, hold it. */
     private static final int SPARE_DIVISOR = 8;
 
+    /** An owner without a core shares one after this wait, unless the cores have so many tasks more than one each. */
+    private static final long SHUT_OUT_MILLIS = 10_000;
+
+    private static final int MOST_FURTHER_TASKS_PER_CORE = 2;
+
     private final Capacity capacity;
     private final List<Grant> needed;
     private final Optional<Grant> starved;
+
+    /** Of each owner's waiting tasks that any one core would do for. */
+    private final Map<String, Integer> leastStaleness = new HashMap<>();
+
     private int freeCores;
 
     private TaskAdmission(List<Grant> grants, Capacity capacity) {
         needed = grants.stream().filter(grant -> grant.demand.needed()).toList();
         this.capacity = capacity;
-        starved = Preemption.longestStarved(needed);
+        needed.stream()
+                .filter(grant -> !grant.demand.running() && grant.leastCores == 1)
+                .forEach(grant -> leastStaleness.merge(grant.demand.owner(), grant.demand.staleness(), Math::min));
+        starved =
+                Preemption.longestStarved(needed.stream().filter(this::isInTurn).toList());
         freeCores = capacity.cores();
     }
 
@@ -62,6 +78,10 @@ final class TaskAdmission {
                 admission.give(grant, grant.leastCores);
             }
         }
+    }
+
+    private boolean isInTurn(Grant grant) {
+        return grant.demand.staleness() <= leastStaleness.getOrDefault(grant.demand.owner(), Integer.MAX_VALUE);
     }
 
     /** A task whose attempt has failed takes its place again, also if the lost node leaves it a little short. */
@@ -121,7 +141,7 @@ final class TaskAdmission {
                                         .toList()))
                 .isPresent();
         boolean gathering = starved.filter(waiter -> waiter.leastCores <= freeCores + Grant.coresOf(yielding))
-                .map(waiter -> !startInPlaceOf(waiter, yielding))
+                .map(waiter -> !startInPlaceOf(waiter, yielding, Preemption.mayYieldTo(waiter, needed)))
                 .orElse(false);
         int keptCores = gathering ? Math.max(0, freeCores) : 0;
         List<Grant> critical = critical();
@@ -139,7 +159,28 @@ final class TaskAdmission {
             }
         }
         if (!imminent) {
-            leftOut.stream().findFirst().ifPresent(waiter -> preemptFor(waiter, critical));
+            replaceStaleTasks(leftOut);
+            leftOut.stream()
+                    .filter(waiter -> waiter.cores == 0)
+                    .findFirst()
+                    .ifPresent(waiter -> preemptFor(waiter, critical));
+        }
+    }
+
+    /** Within each owner's cores, the stalest tasks give way to those that have had less. No owner's share changes by it. */
+    private void replaceStaleTasks(List<Grant> waiters) {
+        List<Grant> stalestFirst = needed.stream()
+                .filter(grant -> grant.cores > 0 && grant.demand.staleness() > 0 && grant.hasHadItsTurn())
+                .sorted(Comparator.<Grant>comparingInt(grant -> -grant.demand.staleness())
+                        .thenComparingDouble(Grant::millisAtStake))
+                .toList();
+        for (Grant waiter : waiters) {
+            for (Grant stale : stalestFirst) {
+                if (waiter.cores == 0 && waiter.leastCores == 1 && stale.cores > 0 && stale.isStalerThan(waiter)) {
+                    give(stale, -stale.cores);
+                    give(waiter, 1);
+                }
+            }
         }
     }
 
@@ -153,7 +194,7 @@ final class TaskAdmission {
                 .orElse(0);
         double horizonMillis = Math.max(work / capacity.cores(), longest);
         return needed.stream()
-                .filter(grant -> grant.remainingMillis >= CRITICAL_FRACTION * horizonMillis)
+                .filter(grant -> grant.remainingMillis >= CRITICAL_FRACTION * horizonMillis && isInTurn(grant))
                 .sorted(Comparator.comparingDouble(grant -> -grant.remainingMillis))
                 .toList();
     }
@@ -176,8 +217,9 @@ final class TaskAdmission {
     }
 
     /**
-     * Spares the tasks that are critical by their forecasts, while those hold no more than long tasks may: they would only take the next free core. If none
-     * can be suspended, a short task starts all the same, until there are two tasks for each core.
+     * Spares the tasks that are critical by their forecasts, while those hold no more than long tasks may: they would only take the next free core. If no search
+     * can be suspended, a short task starts all the same, until there are two tasks for each core. Failing that, other work yields. An owner who has no core
+     * does not wait for the end of a turn, which may be long, but shares one.
      */
     private void preemptFor(Grant waiter, List<Grant> critical) {
         List<Grant> inTheWay = Preemption.inTheWay(waiter, needed, capacity);
@@ -185,17 +227,29 @@ final class TaskAdmission {
         List<Grant> yielding = inTheWay.stream()
                 .filter(grant -> grant.bulky || grant.demand.outlook().expectedMillis() == 0 || !spared.contains(grant))
                 .toList();
-        if (!inTheWay.isEmpty()
-                && !startInPlaceOf(waiter, yielding)
-                && isShort(waiter)
-                && freeCores >= -capacity.cores()) {
+        if (inTheWay.isEmpty() || startInPlaceOf(waiter, yielding, Grant::suspendable)) {
+            return;
+        }
+        if (isShort(waiter) && freeCores >= -capacity.cores()) {
+            give(waiter, 1);
+        } else if (!startInPlaceOf(waiter, yielding, Preemption.mayYieldTo(waiter, needed)) && isShutOut(waiter)) {
             give(waiter, 1);
         }
     }
 
+    private boolean isShutOut(Grant waiter) {
+        return waiter.leastCores == 1
+                && waiter.demand.stateMillis() > SHUT_OUT_MILLIS
+                && freeCores > -MOST_FURTHER_TASKS_PER_CORE * capacity.cores()
+                && needed.stream()
+                        .noneMatch(grant -> grant.searching() || (grant.cores > 0 && grant.hasOwnerOf(waiter)));
+    }
+
     /** Suspends as many of some tasks as a waiter needs, and starts it. Does nothing if that would not be enough. */
-    private boolean startInPlaceOf(Grant waiter, List<Grant> candidates) {
-        Optional<List<Grant>> victims = Preemption.victims(waiter.leastCores - Math.max(0, freeCores), candidates);
+    private boolean startInPlaceOf(Grant waiter, List<Grant> candidates, Predicate<Grant> mayYield) {
+        Optional<List<Grant>> victims = Preemption.victims(
+                waiter.leastCores - Math.max(0, freeCores),
+                candidates.stream().filter(mayYield).toList());
         victims.ifPresent(suspended -> {
             suspended.forEach(victim -> give(victim, -victim.cores));
             give(waiter, waiter.leastCores);
@@ -205,8 +259,8 @@ final class TaskAdmission {
 
     private void speculate(List<Grant> speculative) {
         for (Grant grant : speculative) {
-            if (grant.demand.running()
-                    && (!grant.suspendable() || (maySpeculate(grant) && grant.leastCores <= freeCores))) {
+            boolean mayYield = grant.demand.staleness() > 0 ? grant.hasHadItsTurn() : grant.suspendable();
+            if (grant.demand.running() && (!mayYield || (maySpeculate(grant) && grant.leastCores <= freeCores))) {
                 give(grant, Math.min(grant.leastCores, Math.max(grant.demand.heldCores(), freeCores)));
             }
         }

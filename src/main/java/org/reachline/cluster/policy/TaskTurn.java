@@ -20,6 +20,11 @@ public record TaskTurn(long resumingMillis, long searchedMillis, int lostTurns) 
                 && searchedMillis >= lengthened(SEARCHING_PER_RESUMING * resumingMillis);
     }
 
+    /** The same for a task that does not search. It may lose its turn's work, and then has a turn of twice the length. */
+    boolean overWithoutSearch(long runningMillis, long leastMillis) {
+        return runningMillis >= lengthened(leastMillis);
+    }
+
     /** Returns about how long the turn lasts. */
     long millis(long leastMillis) {
         return Math.max(lengthened(leastMillis), resumingMillis + lengthened(SEARCHING_PER_RESUMING * resumingMillis));

@@ -49,6 +49,12 @@ final class TurnMeter {
         suspended = false;
     }
 
+    /** Notes that the present attempt has lost nothing of the former. */
+    void carryOn() {
+        formerUnsavedMillis = 0;
+        lostTurns = 0;
+    }
+
     void endAttempt() {
         lostTurns += suspended ? 1 : 0;
     }

@@ -7,7 +7,7 @@
  * others. {@code MemoryRemedies} and {@code FailureBudget} say what follows a failure.
  *
  * <p>A running task has one core, or as many as its memory needs. If the tasks need more memory than there is, the
- * smallest are suspended, so that the largest can end. A composition has no checkpoint, so it is never suspended for
- * another task unless it only had an idle core.
+ * smallest are suspended, so that the largest can end. Work other than a search may lose something by being stopped. So it
+ * yields only to other owners, and to its own owner's work once it has been {@code FruitlessWork} for far longer than that.
  */
 package org.reachline.cluster.policy;

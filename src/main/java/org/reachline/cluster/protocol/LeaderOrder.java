@@ -95,6 +95,9 @@ public sealed interface LeaderOrder extends SessionMessage {
     /** End an attempt at a checkpoint. */
     record Suspend(long attempt) implements OnWork {}
 
+    /** End an attempt so that other work has its cores. A proof or a composition is parked on its node if there is room, and the next attempt there goes on with it. */
+    record YieldTurn(long attempt) implements OnWork {}
+
     /** An attempt's checkpoint of this index is durable. */
     record Committed(long attempt, int index) implements OnWork {}
 

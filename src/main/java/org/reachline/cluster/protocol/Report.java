@@ -33,6 +33,9 @@ public sealed interface Report extends SessionMessage {
     /** It was given this job in an earlier session, with so many parts of the rulings that other drivers had shown. */
     record Driving(DriverId driver, int inheritedParts) implements Report {}
 
+    /** The models that a job has read so far take about so much of the heap, in which the node has so much room for models. */
+    record Weighed(DriverId driver, long modelBytes, long roomBytes) implements OfJob {}
+
     /** A job may need this task's answer. */
     record Ask(DriverId driver, TaskSpec task) implements OfJob {
         @Override

@@ -196,11 +196,11 @@ final class Attempt {
     }
 
     /** Its cores count as free from now on, although it uses them until its checkpoint is written. */
-    void suspend(long nowMillis) {
+    void suspend(LeaderOrder order, long nowMillis) {
         suspendedMillis = OptionalLong.of(nowMillis);
         holdCores(-1);
         run.history.suspend();
-        coordinator().send(new LeaderOrder.Suspend(number));
+        coordinator().send(order);
     }
 
     /** A search saves as often as the most careful of the jobs that now wait for it asks. */

@@ -86,6 +86,7 @@ final class Attempts {
     private void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable, boolean guest) {
         boolean hasTables = run.freeTablesOutside(seats, fleet);
         Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
+        run.unpark(attempt, fleet);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
         List<Peer> spares = fleet.spares(seats, usable, run.task.name().hashCode() + run.retries.turn());
         attempt.narrowed = run.suspicion.narrowed(environment.nowMillis())
@@ -124,7 +125,20 @@ final class Attempts {
     }
 
     void suspend(Attempt attempt) {
-        attempt.suspend(environment.nowMillis());
+        attempt.suspend(new LeaderOrder.Suspend(attempt.number), environment.nowMillis());
+    }
+
+    /** Takes its cores for other work, in the way that loses least of what it is doing. */
+    void endTurn(Attempt attempt) {
+        if (attempt.run.composes()) {
+            attempt.run.parkedOn = attempt.coordinator();
+            attempt.suspend(new LeaderOrder.YieldTurn(attempt.number), environment.nowMillis());
+        } else if (attempt.progress.phase().compareTo(Progress.Phase.SEARCHING) > 0) {
+            attempt.run.history.suspend();
+            stop(attempt, "suspended");
+        } else {
+            suspend(attempt);
+        }
     }
 
     /** Takes in each attempt's latest progress, and ends those that have missed a deadline. */
@@ -252,6 +266,7 @@ final class Attempts {
                 // Its task has just been given up for the sake of another of its runs.
                 continue;
             }
+            run.parkedOn = host.equals(run.parkedOn) ? null : run.parkedOn;
             Attempt attempt = run.attempt;
             Run.Broken broken = run.brokeOn(host, nowMillis) ? run.broken : null;
             if (broken != null) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.RunRole;
 import org.reachline.check.plan.Forecast;
 import org.reachline.check.plan.RaceTerms;
+import org.reachline.cluster.policy.FruitlessWork;
 import org.reachline.cluster.policy.MethodRace;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Sightings;
@@ -43,6 +44,9 @@ final class AwaitedTask {
     final SequencedSet<ScheduledJob> waiters = new ObjectLinkedOpenHashSet<>(1);
 
     final @Nullable MethodRace race;
+
+    /** Its own work since its last verdict, if it is the deciders'. */
+    final FruitlessWork deciding = new FruitlessWork();
 
     /** Whether some job cannot end without it. */
     boolean confirmed;
@@ -186,12 +190,35 @@ final class AwaitedTask {
                 .orElse(Progress.NONE);
     }
 
+    /** Takes the processor time that one of its runs has had. */
+    void spend(long cpuMillis) {
+        deciding.spend(cpuMillis);
+        waiters.forEach(job -> job.counting.spend(cpuMillis));
+    }
+
+    /** Notes that it has a further verdict, its counts, or its end. */
+    void noteGain() {
+        deciding.noteGain();
+        for (ScheduledJob job : waiters) {
+            job.hasNews |= job.driver == null && spec.decides();
+            if (!spec.decides()) {
+                job.counting.noteGain();
+            }
+        }
+    }
+
     /** Passes on what a run has met to the jobs, and what it has judged to the other runs. */
     void sighted(Run finder, Sightings latest) {
         if (finder.sightings != null
                 && latest.interim() != null
                 && latest.undecidedClaims() < finder.sightings.undecidedClaims()) {
             finder.suspicion.progressed();
+        }
+        if (latest.interim() != null
+                && (sightings == null
+                        || sightings.interim() == null
+                        || latest.undecidedClaims() < sightings.undecidedClaims())) {
+            noteGain();
         }
         finder.sightings = finder.sightings == null ? latest : finder.sightings.orMore(latest);
         sightings = sightings == null ? latest : sightings.orMore(latest);

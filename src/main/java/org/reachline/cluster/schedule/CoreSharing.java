@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +39,10 @@ final class CoreSharing {
         private final List<Run> runs = new ArrayList<>();
         final List<Demand> demands = new ArrayList<>();
         final List<Change> changes = new ArrayList<>();
+
+        /** The parked runs that are to wait on, with one core each. */
+        private final List<Change> parked = new ArrayList<>();
+
         int heldCores;
         int awardedCores;
         boolean neededRunWaits;
@@ -56,8 +62,33 @@ final class CoreSharing {
                 neededRunWaits |= cores == 0 && demand.needed();
                 if (cores != demand.heldCores()) {
                     changes.add(new Change(run, demand, cores));
+                } else if (cores == 0
+                        && run.parkedOn != null
+                        && run.spread() == 0
+                        && !run.retries.any()
+                        && !run.hasLackedMemory()) {
+                    parked.add(new Change(run, demand, 1));
                 }
             }
+        }
+
+        /** A parked run loses its work if it goes on elsewhere. So a free core goes to its like that is parked at that core, if there is one. */
+        Change atHome(Change change) {
+            if (change.run.attempt != null || change.run.parkedOn == null || isAtFreeCore(change)) {
+                return change;
+            }
+            Optional<Change> like = parked.stream()
+                    .filter(other -> other.demand.owner().equals(change.demand.owner())
+                            && other.demand.needed() == change.demand.needed()
+                            && other.demand.staleness() <= change.demand.staleness()
+                            && isAtFreeCore(other))
+                    .findFirst();
+            like.ifPresent(parked::remove);
+            return like.orElse(change);
+        }
+
+        private static boolean isAtFreeCore(Change change) {
+            return requireNonNull(change.run.parkedOn).freeCores() > 0;
         }
     }
 
@@ -122,7 +153,8 @@ final class CoreSharing {
         Stream.concat(due.changes.stream(), spare.changes.stream())
                 .filter(change -> !change.run().retries.pausing(nowMillis))
                 .sorted(Change.ORDER)
-                .forEach(change -> apply(change, usable, vacancies, capacity, nowMillis));
+                .forEach(change -> apply(
+                        change.run().isDue() ? due.atHome(change) : change, usable, vacancies, capacity, nowMillis));
     }
 
     /** Returns how many cores the runs that are due have left, whether or not others use them. */
@@ -237,7 +269,7 @@ final class CoreSharing {
         } else if (change.cores() == 0 && !run.isDue()) {
             attempts.yieldCores(attempt);
         } else if (change.cores() == 0) {
-            attempts.suspend(attempt);
+            attempts.endTurn(attempt);
         } else if (change.cores() < attempt.cores()) {
             if (fleet.local
                     || !change.demand().needed()

@@ -79,6 +79,9 @@ final class Drivers {
     /** A job that awaits no task ends only by its driver, so after this long a silence that is asked whether it is still there. */
     private static final long ROLL_CALL_MILLIS = 30_000;
 
+    /** Most models are read within this. */
+    private static final long UNREAD_MILLIS = 10_000;
+
     private static final Comparator<WorkerHost> LEAST_BUSY = Comparator.<WorkerHost>comparingDouble(
                     host -> (double) host.driven.size() / host.cores())
             .thenComparingInt(host -> -host.freeCores());
@@ -187,16 +190,23 @@ final class Drivers {
 
     private void seatInTurn(List<WorkerHost> usable, Predicate<ScheduledJob> free) {
         Set<ScheduledJob> passedOver = new HashSet<>();
+        Set<JobOwner> waitingOwners = new HashSet<>();
         for (ScheduledJob job;
                 !usable.isEmpty()
                         && undeliveredBytes < MOST_UNDELIVERED_BYTES
-                        && (job = next(free.and(one -> !passedOver.contains(one)))
+                        && (job = next(free.and(one -> !passedOver.contains(one) && !waitingOwners.contains(one.owner)))
                                         .orElse(null))
                                 != null; ) {
             List<WorkerHost> allowed = allowedFor(job, usable);
             WorkerHost host = allowed.isEmpty() ? null : seatFor(job, allowed).orElse(null);
             if (host == null && allowed.size() == usable.size()) {
-                return;
+                ScheduledJob first = job;
+                // The heap that is kept for other owners may still be free.
+                if (allowed.stream().allMatch(one -> hasHeapFor(first, one, _ -> true))) {
+                    return;
+                }
+                waitingOwners.add(job.owner);
+                continue;
             } else if (host == null) {
                 passedOver.add(job);
                 if (job.suspicion.endedANode()) {
@@ -287,6 +297,9 @@ final class Drivers {
         long nowMillis = environment.nowMillis();
         parking.takeDue(nowMillis).forEach(this::requeue);
         for (WorkerHost host : fleet.all()) {
+            if (!fleet.local) {
+                takeBackUnread(host, nowMillis);
+            }
             for (ScheduledJob job : host.driven) {
                 job.activeAtMillis = job.hasNews ? nowMillis : job.activeAtMillis;
                 job.hasNews = false;
@@ -422,7 +435,7 @@ final class Drivers {
         DriverFailures failed = failures.get(job);
         int overbooking = overbookingFor(job);
         List<WorkerHost> roomy = hosts.stream()
-                .filter(host -> host.roomForFiles(overbooking) > 0)
+                .filter(host -> host.roomForFiles(overbooking) > 0 && hasHeapFor(job, host, _ -> true))
                 .toList();
         if (!roomy.isEmpty()) {
             WorkerHost best = failed == null ? leastBusy(roomy) : Collections.min(roomy, failed.bestFirst());
@@ -430,16 +443,35 @@ final class Drivers {
                 return Optional.of(best);
             }
         }
-        Stream<ScheduledJob> makingRoom = hosts.stream().flatMap(host -> {
-            long room = host.roomForFiles(overbooking);
-            return host.driven.stream().filter(seated -> room + seated.fileBytes > 0);
-        });
-        return parking.yielder(job, makingRoom, environment.nowMillis()).map(yielder -> {
-            WorkerHost host = drop(yielder);
-            dequeue(yielder);
-            parking.add(yielder, environment.nowMillis());
-            return host;
-        });
+        Stream<ScheduledJob> seated = hosts.stream().flatMap(host -> host.driven.stream());
+        return parking.yielder(job, seated, other -> makesRoom(other, job), environment.nowMillis())
+                .map(yielder -> {
+                    WorkerHost host = drop(yielder);
+                    dequeue(yielder);
+                    parking.add(yielder, environment.nowMillis());
+                    return host;
+                });
+    }
+
+    private boolean makesRoom(ScheduledJob seated, ScheduledJob waiter) {
+        WorkerHost host = requireNonNull(seated.driver);
+        // Heavy models may be well over the room. One that takes the place of its like does not add to that.
+        boolean isAlike = seated.owner.equals(waiter.owner) && seated.isRead;
+        return host.roomForFiles(overbookingFor(waiter)) + seated.fileBytes > 0
+                && (isAlike || hasHeapFor(waiter, host, other -> !other.equals(seated)));
+    }
+
+    private boolean hasHeapFor(ScheduledJob job, WorkerHost host, Predicate<ScheduledJob> staying) {
+        return isOverdue(job) || host.hasRoomForModelOf(job, staying);
+    }
+
+    /** Takes back the jobs that a node keeps unread, since those before them have proved heavier than was guessed. Another may have room. */
+    private void takeBackUnread(WorkerHost host, long nowMillis) {
+        List<ScheduledJob> unread = host.driven.stream()
+                .filter(job -> !job.isRead && nowMillis - job.drivenAtMillis > UNREAD_MILLIS)
+                .filter(job -> !hasHeapFor(job, host, other -> other.isRead) && !host.onExtraSeats.contains(job))
+                .toList();
+        unread.reversed().forEach(this::drop);
     }
 
     /** Only a driver can end a job with what it has found, and one at its time limit needs its seat only briefly. */

@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.function.BooleanSupplier;
 import org.reachline.cluster.JobCost;
 
 /**
@@ -24,7 +25,7 @@ final class JobAccount {
     private long inheritedMillis;
     private long idleMillis;
 
-    /** Whether a fault has struck since it last advanced. It then waits for more than its turn. */
+    /** Whether a fault has struck since it last advanced. It may then wait for more than its turn. */
     private boolean setBack;
 
     /** Goes on from what is known of the job's cost. */
@@ -46,15 +47,15 @@ final class JobAccount {
         charge(Math.max(0, inheritedMillis - cost.cpuMillis()));
     }
 
-    void spend(Occupation occupation, long millis, boolean clusterHasNodes) {
+    void spend(Occupation occupation, long millis, boolean clusterHasNodes, BooleanSupplier lacksOnlyCores) {
         cost = switch (occupation) {
             case AWAITING_CORES -> cost.afterWaiting(millis);
             case WORKING -> cost.afterWorking(millis);
             case DRIVING, AWAITING_DRIVER -> cost;
         };
         boolean awaitsItsTurn = (occupation == Occupation.AWAITING_CORES || occupation == Occupation.AWAITING_DRIVER)
-                && !setBack
-                && clusterHasNodes;
+                && clusterHasNodes
+                && (!setBack || lacksOnlyCores.getAsBoolean());
         idleMillis += awaitsItsTurn ? 0 : millis;
     }
 

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.reachline.check.report.Wording;
 import org.reachline.cluster.JobActivity;
@@ -33,6 +34,7 @@ final class JobAccounting {
         AwaitedTask task = attempt.run.task;
         RunMeter.Reading reading = attempt.run.meter.read(attempt.progress, attempt.cores(), nowMillis);
         task.payer().account.charge(reading.cpuMillis());
+        task.spend(reading.cpuMillis());
         if (attempt.unheard) {
             task.payer().account.inherit(attempt.progress.cpuMillis());
         }
@@ -50,7 +52,11 @@ final class JobAccounting {
         boolean hasNodes = !fleet.usable(nowMillis).isEmpty();
         drivers.all().stream()
                 .filter(job -> job.drives > 0)
-                .forEach(job -> job.account.spend(occupationOf(job, working.contains(job)), millis, hasNodes));
+                .forEach(job -> job.account.spend(
+                        occupationOf(job, working.contains(job)),
+                        millis,
+                        hasNodes,
+                        () -> lacksOnlyCores(job, nowMillis)));
         for (Attempt attempt : attempts.all()) {
             AwaitedTask task = attempt.run.task;
             if (task.confirmed) {
@@ -110,18 +116,26 @@ final class JobAccounting {
                     .formatted(
                             subject, run.attempt.progress.phase().word(), Wording.count(run.attempt.cores(), "core"));
         }
-        return lackOf(run, nowMillis) + " " + subject;
+        return obstacleTo(run, fleet.usable(nowMillis), nowMillis)
+                        .orElse(run.hasLackedMemory() ? "memory for" : "cores for")
+                + " " + subject;
     }
 
-    private String lackOf(Run run, long nowMillis) {
+    private boolean lacksOnlyCores(ScheduledJob job, long nowMillis) {
         List<WorkerHost> usable = fleet.usable(nowMillis);
+        return runs.those(job.awaited, Run::isDue).stream()
+                .anyMatch(run -> obstacleTo(run, usable, nowMillis).isEmpty());
+    }
+
+    /** Returns what a run lacks, if that is more than its turn. */
+    private Optional<String> obstacleTo(Run run, List<WorkerHost> usable, long nowMillis) {
         if (run.retries.pausing(nowMillis)) {
-            return "another try at";
+            return Optional.of("another try at");
         } else if (run.allowedAmong(usable, fleet, nowMillis).isEmpty()) {
-            return "a node that may run";
+            return Optional.of("a node that may run");
         } else if (!run.retries.mayRetry(usable.size(), run.awaitsNodes(fleet, nowMillis), nowMillis)) {
-            return "the memory of lost nodes, for";
+            return Optional.of("the memory of lost nodes, for");
         }
-        return run.hasLackedMemory() ? "memory for" : "cores for";
+        return Optional.empty();
     }
 }

@@ -16,6 +16,9 @@ final class JobOwner {
     int jobs;
     int drivenJobs;
     int parkedJobs;
+
+    /** What the last of its models that was read takes of a heap, or 0. Its next is taken to be alike. */
+    long lastModelBytes;
     /** When a job of its own last had one of the {@link HeapTrials}. */
     long lastTrialMillis = Long.MIN_VALUE;
 

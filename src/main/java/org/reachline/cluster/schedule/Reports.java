@@ -146,6 +146,7 @@ final class Reports {
                         .ifPresent(task -> task.sighted(task.runs().getFirst(), recall.sightings()));
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
+            case Report.Weighed weighed -> job.weigh(weighed.modelBytes(), weighed.roomBytes());
             case Report.RecallCost recall -> job.account.recall(recall.cost());
             case Report.VerdictsKnown known -> showOnceDurable(job, known);
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause(), failed.soFar());

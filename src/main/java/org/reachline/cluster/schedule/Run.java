@@ -88,6 +88,10 @@ final class Run {
     /** Whether guests of the {@link ExpressLane} have taken its memory on nodes that were closed to all else. */
     boolean crowdedByGuests;
 
+    /** The node on which its last attempt may be parked. */
+    @Nullable
+    WorkerHost parkedOn;
+
     /** Whether it has outstayed a trial in the {@link ExpressLane}. */
     boolean failedTrial;
 
@@ -175,6 +179,14 @@ final class Run {
         }
         keepsTables = false;
         return kept;
+    }
+
+    /** Frees what is parked of it, unless this attempt goes on with that. */
+    void unpark(Attempt next, Fleet fleet) {
+        if (parkedOn != null && !parkedOn.peer().equals(next.coordinator().peer())) {
+            fleet.sendOnceThere(parkedOn.peer(), new LeaderOrder.DropAttempt(next.runName(), next.number));
+        }
+        parkedOn = null;
     }
 
     boolean composes() {
@@ -273,6 +285,11 @@ final class Run {
                         : suspicion.mayRunOn(roomyAmong(usable), retries.coresForMemory(), spread(), fleet, nowMillis));
     }
 
+    /** See {@link Demand#staleness}. */
+    int staleness() {
+        return Staleness.of(this);
+    }
+
     Demand demand(int mostCores, long nowMillis) {
         String owner = task.payer().owner.name;
         int leastCores = history.progress().phase() == Progress.Phase.TRACING ? 1 : retries.coresForMemory();
@@ -280,13 +297,15 @@ final class Run {
                 owner,
                 task.waiters,
                 task.confirmed,
+                staleness(),
                 leastCores,
                 entitlement == Entitlement.ONE_IDLE_CORE ? 1 : Math.min(mostCores, retries.mostCores(nowMillis)),
                 nowMillis);
     }
 
     Demand demandForExactly(int cores, long nowMillis) {
-        return history.demand(task.payer().entry.job().owner(), task.waiters, task.confirmed, cores, cores, nowMillis);
+        return history.demand(
+                task.payer().entry.job().owner(), task.waiters, task.confirmed, staleness(), cores, cores, nowMillis);
     }
 
     /** See {@link AwaitedTask#spread}. */

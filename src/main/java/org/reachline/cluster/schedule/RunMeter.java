@@ -36,6 +36,12 @@ final class RunMeter {
     Reading read(Progress progress, int cores, long nowMillis) {
         unchargedCoreMillis += cores * (nowMillis - heardAtMillis);
         heardAtMillis = nowMillis;
+        if (reportedMillis == 0
+                && progress.cpuMillis() > unchargedCoreMillis
+                && progress.phase().mayBeParked()) {
+            // It goes on where the last attempt was parked.
+            spentMillis.put(progress.phase(), mostSpentMillis.getOrDefault(progress.phase(), 0L));
+        }
         long gainMillis = Math.clamp(progress.cpuMillis() - reportedMillis, 0, unchargedCoreMillis);
         reportedMillis = Math.max(reportedMillis, progress.cpuMillis());
         unchargedCoreMillis -= gainMillis;

@@ -152,6 +152,7 @@ final class Runs {
         }
         boolean needsNote = !local && !Planner.mayShareResults(task.spec.options());
         boolean claimed = false;
+        task.noteGain();
         for (ScheduledJob job : task.waiters) {
             job.awaited.remove(task);
             job.suspicion.progressed();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.JobCost;
 import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.LedgerEntry;
+import org.reachline.cluster.policy.FruitlessWork;
 import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskSpec;
@@ -55,6 +56,9 @@ final class ScheduledJob {
 
     final CrashAttribution suspicion = new CrashAttribution();
 
+    /** All the work for it since one of its counts has gained something. */
+    final FruitlessWork counting = new FruitlessWork();
+
     @Nullable
     WorkerHost driver;
 
@@ -72,6 +76,12 @@ final class ScheduledJob {
 
     /** What its files take on its node, packed and unpacked. It is 0 for a driver that an earlier leader has chosen. */
     long fileBytes;
+
+    /** What its models take of its node's heap, or 0 if none has been read. */
+    private long modelBytes;
+
+    /** Whether its present driver has read a model. */
+    boolean isRead;
 
     /** When its node was last asked whether it still drives it. */
     long calledAtMillis;
@@ -141,6 +151,19 @@ final class ScheduledJob {
         drivenAtMillis = nowMillis;
         activeAtMillis = nowMillis;
         asked.clear();
+        isRead = false;
+    }
+
+    void weigh(long bytes, long roomBytes) {
+        modelBytes = bytes;
+        owner.lastModelBytes = bytes;
+        isRead = true;
+        requireNonNull(driver).roomForModels = roomBytes;
+    }
+
+    /** Returns what its models take, or are likely to. */
+    long modelBytes() {
+        return modelBytes > 0 ? modelBytes : owner.lastModelBytes;
     }
 
     /** One leader lets a job's driver and runs risk the catalog, and no later one, which might else be ended in its turn. */
@@ -152,6 +175,7 @@ final class ScheduledJob {
 
     void noteAsk(String run, long nowMillis) {
         asked.add(run);
+        isRead = true;
         askedAtMillis = nowMillis;
     }
 
@@ -240,6 +264,18 @@ final class ScheduledJob {
                         .withClaimNames(requireNonNull(names.get(task.name())).claims()))
                 .reduce(Progress.ofStates(answeredStates, 0), Progress::plus)
                 .withVerdicts(verdicts);
+    }
+
+    /** Whether all that it needs has worked in vain for a while. One with a time limit will end by itself, and must not lose its time to further jobs. */
+    boolean isSetAside() {
+        List<Run> needed = awaited.stream()
+                .filter(task -> task.confirmed)
+                .flatMap(task -> task.runs().stream())
+                .filter(Run::isDue)
+                .toList();
+        return entry.job().options().timeLimitMillis() == 0
+                && !needed.isEmpty()
+                && needed.stream().allMatch(run -> run.staleness() > 0);
     }
 
     /** Whether its count has worked for so long that its deciders may have idle cores. */

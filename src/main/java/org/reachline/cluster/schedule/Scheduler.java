@@ -255,6 +255,11 @@ public final class Scheduler {
         return drivers.find(job).filter(drivers::underWay).map(ScheduledJob::progress);
     }
 
+    /** Whether a job only waits for work that comes after its owner's untried jobs. */
+    public boolean isSetAside(String job) {
+        return drivers.find(job).filter(ScheduledJob::isSetAside).isPresent();
+    }
+
     /** Returns what is left of a job's progress while it waits for a driver, which is the verdicts that it has shown. */
     public Progress progressInQueue(String job) {
         return Progress.NONE.withVerdicts(

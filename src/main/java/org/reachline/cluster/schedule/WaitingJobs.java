@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.reachline.check.plan.Planner;
@@ -14,7 +15,8 @@ import org.reachline.check.plan.Planner;
  * again when one ends.
  *
  * <p>The leader holds the tasks of every job that has started. So a job that has not yet started gets a seat in this way
- * only if that is fair between owners, or from a job that adds no task of its own.
+ * only if that is fair between owners, from a job that adds no task of its own, or from one of its owner's that is
+ * {@linkplain ScheduledJob#isSetAside set aside}.
  */
 final class WaitingJobs {
     /** A driver that has been silent for this long, for each time that its job was read, is taken to be waiting. */
@@ -31,6 +33,7 @@ final class WaitingJobs {
     private static final long SEARCH_PAUSE_MILLIS = 500;
 
     private static final Comparator<ScheduledJob> BEST_LAST = Comparator.comparing(WaitingJobs::onlyShares)
+            .thenComparing(ScheduledJob::isSetAside)
             .thenComparingInt(job -> job.owner.startedJobs())
             .thenComparingLong(ScheduledJob::sequence);
 
@@ -49,7 +52,8 @@ final class WaitingJobs {
     }
 
     /** Chooses one of some jobs that can give its seat to a waiting one. */
-    Optional<ScheduledJob> yielder(ScheduledJob waiter, Stream<ScheduledJob> seated, long nowMillis) {
+    Optional<ScheduledJob> yielder(
+            ScheduledJob waiter, Stream<ScheduledJob> seated, Predicate<ScheduledJob> makesRoom, long nowMillis) {
         if (nowMillis < searchAtMillis) {
             return Optional.empty();
         }
@@ -57,8 +61,12 @@ final class WaitingJobs {
         // An owner who has nothing under way is worth an answer that must be found again.
         Optional<ScheduledJob> best = seated.filter(job -> onlyWaits(job, nowMillis))
                 .filter(job -> keepsItsAnswers(job) || (started == 0 && waiter.drives == 0))
-                .filter(job ->
-                        waiter.drives > 0 || started == 0 || job.owner.startedJobs() > started + 1 || onlyShares(job))
+                .filter(job -> waiter.drives > 0
+                        || started == 0
+                        || job.owner.startedJobs() > started + 1
+                        || onlyShares(job)
+                        || (job.owner.equals(waiter.owner) && job.isSetAside()))
+                .filter(makesRoom)
                 .max(Comparator.comparing(this::keepsItsAnswers).thenComparing(BEST_LAST));
         if (best.isEmpty()) {
             searchAtMillis = nowMillis + SEARCH_PAUSE_MILLIS;
@@ -83,11 +91,16 @@ final class WaitingJobs {
     /** Takes out the jobs that need a driver again. */
     List<ScheduledJob> takeDue(long nowMillis) {
         List<ScheduledJob> due = wakeAtMillis.entrySet().stream()
-                .filter(parked -> parked.getKey().hasNews || nowMillis >= parked.getValue())
+                .filter(parked -> parked.getKey().hasNews
+                        || (nowMillis >= parked.getValue() && !wouldHoldUpItsNight(parked.getKey())))
                 .map(Map.Entry::getKey)
                 .toList();
         due.forEach(this::remove);
         return due;
+    }
+
+    private static boolean wouldHoldUpItsNight(ScheduledJob job) {
+        return !job.owner.undriven.isEmpty() && job.isSetAside();
     }
 
     private boolean onlyWaits(ScheduledJob job, long nowMillis) {

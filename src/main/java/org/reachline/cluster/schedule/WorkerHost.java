@@ -8,8 +8,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.policy.ModelRoom;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.NodeSpeed;
 import org.reachline.cluster.protocol.Packet;
@@ -26,6 +28,9 @@ final class WorkerHost {
     private static final long LEAST_ROOM_FOR_FILES = 96 << 20;
 
     private static final int MEMORY_PER_ROOM_FOR_FILES = 16;
+
+    /** It takes so many more than it has cores, so that some are on their way. */
+    private static final int UNWEIGHED_MODELS = 2;
 
     private final Report.Hello hello;
     private final Consumer<LeaderOrder> orders;
@@ -46,6 +51,9 @@ final class WorkerHost {
     long attemptBrokeMillis = Long.MIN_VALUE;
     /** When one of the {@link HeapTrials} last held it. */
     long lastTrialMillis = Long.MIN_VALUE;
+    /** The part of its heap that models may take. It is 0 until it has read one. */
+    long roomForModels;
+
     /** The cores that attempts hold, which may be more than it has. */
     int heldCores;
 
@@ -221,6 +229,24 @@ final class WorkerHost {
     long roomForFiles(int overbooking) {
         return overbooking * (LEAST_ROOM_FOR_FILES + memoryBytes() / MEMORY_PER_ROOM_FOR_FILES)
                 - driven.stream().mapToLong(job -> job.fileBytes).sum();
+    }
+
+    /**
+     * Whether its heap has room for a job's models beside those of some of its jobs. While nothing tells what an owner's take, it reads only a few of them
+     * at once.
+     */
+    boolean hasRoomForModelOf(ScheduledJob job, Predicate<ScheduledJob> staying) {
+        ModelRoom room = new ModelRoom(roomForModels);
+        int unread = 0;
+        for (ScheduledJob seated : driven) {
+            if (staying.test(seated)) {
+                room.add(seated.owner.name, seated.modelBytes());
+                unread += !seated.isRead && seated.owner.equals(job.owner) ? 1 : 0;
+            }
+        }
+        boolean guessing = roomForModels == 0 || job.modelBytes() == 0;
+        return (roomForModels == 0 || room.admits(job.owner.name))
+                && (!guessing || unread < UNWEIGHED_MODELS + cores());
     }
 
     void send(LeaderOrder order) {

@@ -122,6 +122,10 @@ final class CoordinatedAttempt {
         coordinator.ifPresent(Engine.Coordinator::suspend);
     }
 
+    void yieldTurn() {
+        coordinator.ifPresent(Engine.Coordinator::yieldTurn);
+    }
+
     /** Stops the attempt. Nothing that it says from now on is reported. */
     void drop() {
         if (ended.isEmpty()) {

@@ -42,6 +42,7 @@ final class DrivenJob implements Engine.TaskRequests {
 
     private Optional<Engine.Driver> driver = Optional.empty();
     private Optional<Report> ended = Optional.empty();
+    private Optional<Report> weighed = Optional.empty();
     private volatile JobCost cost;
 
     DrivenJob(
@@ -121,6 +122,7 @@ final class DrivenJob implements Engine.TaskRequests {
     void repeat() {
         reports.accept(new Report.Driving(id, verdicts.inheritedParts()));
         reports.accept(new Report.RecallCost(id, cost));
+        weighed.ifPresent(reports);
         open.values().forEach(request -> reports.accept(new Report.Ask(id, request.task())));
         sighted.forEach((run, sightings) -> {
             if (open.containsKey(run)) {
@@ -168,6 +170,14 @@ final class DrivenJob implements Engine.TaskRequests {
     @Override
     public long leaderlessMillis() {
         return leaderlessMillis.getAsLong();
+    }
+
+    @Override
+    public void weigh(long modelBytes, long roomBytes) {
+        whileDriven(() -> {
+            weighed = Optional.of(new Report.Weighed(id, modelBytes, roomBytes));
+            weighed.ifPresent(reports);
+        });
     }
 
     @Override

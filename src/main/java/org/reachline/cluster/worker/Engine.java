@@ -82,6 +82,11 @@ public interface Engine extends TaskEngine {
 
         void suspend();
 
+        /** See {@link LeaderOrder.YieldTurn}. */
+        default void yieldTurn() {
+            suspend();
+        }
+
         void cancel();
     }
 
@@ -121,6 +126,9 @@ public interface Engine extends TaskEngine {
         default VerdictLog verdictLog() {
             return VerdictLog.NONE;
         }
+
+        /** See {@link org.reachline.cluster.protocol.Report.Weighed}. */
+        default void weigh(long modelBytes, long roomBytes) {}
 
         void confirm(String run);
 

@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import com.google.common.collect.Sets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,7 @@ public final class HeldWork {
             case LeaderOrder.CheckpointEvery(long number, long millis) ->
                 attempt(number).ifPresent(attempt -> attempt.checkpointEvery(millis));
             case LeaderOrder.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
+            case LeaderOrder.YieldTurn(long number) -> attempt(number).ifPresent(CoordinatedAttempt::yieldTurn);
             case LeaderOrder.Committed(long number, int index) ->
                 attempt(number)
                         .map(attempt -> attempt.checkpoints)
@@ -112,9 +114,11 @@ public final class HeldWork {
         attempts.values().forEach(CoordinatedAttempt::reportSightings);
     }
 
-    /** Tells which runs have files here, so that the leader can have them deleted. */
+    /** Tells which runs have files here or are parked, so that the leader can have them deleted. */
     public void reportFiles() {
-        List<String> runs = engine.storedRuns().stream().sorted().toList();
+        List<String> runs = Sets.union(engine.storedRuns(), engine.parkedRuns()).stream()
+                .sorted()
+                .toList();
         if (!runs.isEmpty()) {
             reports.accept(new Report.Holding(runs));
         }

@@ -23,6 +23,11 @@ public interface TaskEngine {
     /** Returns the runs that have files on this node. */
     Set<String> storedRuns();
 
+    /** Returns those that stand still in its memory. */
+    default Set<String> parkedRuns() {
+        return Set.of();
+    }
+
     void discard(String run);
 
     long usedMemoryBytes();

@@ -91,6 +91,11 @@ public record Progress(
         JUDGING,
         TRACING;
 
+        /** Whether work in this phase can stand still without its cores, and go on later. */
+        public boolean mayBeParked() {
+            return this == DECIDING || this == COMPOSING;
+        }
+
         @JsonValue
         public String word() {
             return name().toLowerCase(Locale.ROOT);

@@ -1,6 +1,7 @@
 package org.reachline.platform.memory;
 
 import com.google.common.math.LongMath;
+import java.util.function.BooleanSupplier;
 import org.reachline.platform.failure.NoVerdictException;
 
 /**
@@ -33,6 +34,7 @@ public final class MemoryPool {
     private volatile long usedBytes;
     private long offHeapBytes;
     private long releasedSinceShrinkingBytes;
+    private volatile BooleanSupplier reclaimer = () -> false;
 
     /** Makes a pool that knows no limit but its own. */
     public MemoryPool(long limitBytes) {
@@ -59,8 +61,30 @@ public final class MemoryPool {
         return oldBytes - Math.min(SPARE_HEAP_BYTES, heapBytes / 4);
     }
 
+    /** Names what frees memory that is only held in case it is wanted again, and tells whether it had any. It is called while the pool {@link #isTight}. */
+    public void reclaimFrom(BooleanSupplier holder) {
+        reclaimer = holder;
+    }
+
+    /** Whether so many bytes more would fill half of it. Tables grow by what is left, so they must not find less than that because of idle memory. */
+    public boolean isTight(long moreBytes) {
+        return usedBytes + moreBytes > surelyGrantedBytes() / 2;
+    }
+
+    private void reclaimFor(long bytes) {
+        boolean freed = true;
+        while (freed && isTight(bytes)) {
+            freed = reclaimer.getAsBoolean();
+        }
+    }
+
     /** Takes bytes for use on the heap, or throws {@link NoVerdictException} and takes none. */
-    public synchronized void reserve(long bytes) {
+    public void reserve(long bytes) {
+        reclaimFor(bytes);
+        takeOnHeap(bytes);
+    }
+
+    private synchronized void takeOnHeap(long bytes) {
         requireWithin(limitBytes, usedBytes + bytes, "the limit of %d MiB is reached");
         requireWithin(heapLimitBytes, usedBytes - offHeapBytes + bytes, "the Java heap has room for only %d MiB");
         if (offHeapBytes > 0) {
@@ -82,7 +106,12 @@ public final class MemoryPool {
     }
 
     /** Takes bytes for use off the heap, or throws {@link NoVerdictException} and takes none. */
-    public synchronized void reserveOffHeap(long bytes) {
+    public void reserveOffHeap(long bytes) {
+        reclaimFor(bytes);
+        takeOffHeap(bytes);
+    }
+
+    private synchronized void takeOffHeap(long bytes) {
         requireWithin(limitBytes, usedBytes + bytes, "the limit of %d MiB is reached");
         makeRoomInProcess(bytes);
         usedBytes += bytes;

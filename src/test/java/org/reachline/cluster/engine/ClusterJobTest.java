@@ -131,7 +131,7 @@ class ClusterJobTest {
         assertThat(askedOnce).succeedsWithin(Duration.ofMinutes(1));
 
         CompletableFuture<Void> next = new CompletableFuture<>();
-        models.seatFor("ann").guard(Runnable::run).execute(() -> next.complete(null));
+        models.seatFor("ann", (_, _) -> {}).guard(Runnable::run).execute(() -> next.complete(null));
         assertThat(next).isNotDone();
 
         first.cancel().run();
@@ -161,7 +161,7 @@ class ClusterJobTest {
                 new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, HOUR_MILLIS, false);
         JobSpec spec = JobSpec.of(new Submission("key", "ann", "model", sources, limited));
         ClusterRunner runner = new ClusterRunner(spec.id(), new Unanswered(), planner, Runnable::run);
-        LargeModels.Seat seat = models.seatFor(spec.owner());
+        LargeModels.Seat seat = models.seatFor(spec.owner(), (_, _) -> {});
         return new ClusterJob(
                         spec, spent, runner, seat, onStuck -> seat.guard(steps.apply(onStuck)), threads::forNextJob)
                 .start(Duration.ZERO);

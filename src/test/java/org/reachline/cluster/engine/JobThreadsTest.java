@@ -25,7 +25,7 @@ class JobThreadsTest {
             return nanos.get();
         }
     });
-    private final LargeModels.Seat seat = new LargeModels(1 << 30).seatFor("ada");
+    private final LargeModels.Seat seat = new LargeModels(1 << 30).seatFor("ada", (_, _) -> {});
     private final List<String> order = new CopyOnWriteArrayList<>();
 
     @AfterEach

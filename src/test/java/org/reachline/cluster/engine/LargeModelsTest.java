@@ -60,7 +60,7 @@ class LargeModelsTest {
     void slowReadingsCountBeforeTheyAreWeighed() {
         night(1, 40);
         for (String name : List.of("a", "b", "c")) {
-            models.seatFor("ada").guard(Runnable::run).execute(() -> begun.add(name));
+            models.seatFor("ada", (_, _) -> {}).guard(Runnable::run).execute(() -> begun.add(name));
         }
 
         assertThat(begun).containsExactly("0", "a", "b");
@@ -80,7 +80,7 @@ class LargeModelsTest {
     }
 
     private LargeModels.Seat submit(String owner, String name, long bytes) {
-        LargeModels.Seat seat = models.seatFor(owner);
+        LargeModels.Seat seat = models.seatFor(owner, (_, _) -> {});
         seat.guard(Runnable::run).execute(() -> {
             begun.add(name);
             seat.weigh(bytes);

@@ -24,6 +24,7 @@ import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
@@ -43,6 +44,7 @@ class PlannedAttemptTest {
                 assertThat(explorer.apply(members)).isSameAs(exploration);
                 return run;
             },
+            new ParkedRuns(new MemoryPool(1 << 20)),
             _ -> exploration);
 
     @ParameterizedTest
@@ -59,6 +61,7 @@ class PlannedAttemptTest {
                     var _ = explorer.apply(members);
                     return run;
                 },
+                new ParkedRuns(new MemoryPool(1 << 20)),
                 _ -> told);
 
         assertThat(calls.contains("expectFaults")).isEqualTo(afterFailure);
@@ -91,6 +94,7 @@ class PlannedAttemptTest {
         PlannedAttempt keeping = new PlannedAttempt(
                 new AttemptSpec("job", asked, 1, List.of(MEMBER), List.of(), RunRole.SEARCH, false, false),
                 (_, _, _, _, _) -> run,
+                new ParkedRuns(new MemoryPool(1 << 20)),
                 _ -> exploration);
 
         run.answer().complete(Answer.reusing(PlainExplorer.explore(Task.of(Models.parse(Models.PUSHER)))));

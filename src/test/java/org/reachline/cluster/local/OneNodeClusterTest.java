@@ -334,8 +334,9 @@ final class OneNodeClusterTest {
         TwoJobs(int threads) {
             cluster = new OneNodeCluster(engine, threads, 1 << 30, clockMillis::get);
             cluster.execute(() -> {
-                cluster.drive("idle", OPTIONS, _ -> {}, _ -> clockMillis.addAndGet(stepMillis));
-                cluster.drive("job", OPTIONS, requests::complete, shown::set);
+                cluster.drive(
+                        "idle", OPTIONS, _ -> {}, _ -> clockMillis.addAndGet(stepMillis), new CompletableFuture<>());
+                cluster.drive("job", OPTIONS, requests::complete, shown::set, new CompletableFuture<>());
             });
             tasks = new ClusterRunner(
                     "job", requests.join(), new Planner(Store.NONE, new MemoryPool(0)), Runnable::run);

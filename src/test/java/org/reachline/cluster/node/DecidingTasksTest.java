@@ -45,7 +45,9 @@ class DecidingTasksTest {
         Simulation cluster = deciding(1, 32);
 
         assertThat(night(cluster, () -> {})).isLessThan(300 * 15_000 / 32 * 5 / 4);
-        assertThat(cluster.attempts).hasSize(300);
+        assertThat(cluster.attempts)
+                .filteredOn(attempt -> !attempt.resumedInPlace)
+                .hasSize(300);
     }
 
     @Test

@@ -271,7 +271,7 @@ class SchedulingTest {
                     .isTrue();
         }
         assertThat(cluster.attempts)
-                .filteredOn(attempt -> attempt.task.composeMillis() > 0 && !attempt.running())
+                .filteredOn(attempt -> attempt.task.composeMillis() > 0 && !attempt.running() && !attempt.parked)
                 .hasSizeLessThanOrEqualTo(owners);
     }
 

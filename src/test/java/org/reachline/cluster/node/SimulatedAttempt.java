@@ -47,6 +47,12 @@ final class SimulatedAttempt implements Engine.Coordinator {
     final long resumedStates;
     final SimulatedGroup group;
 
+    /** Whether it goes on with what an earlier attempt has parked on its node. */
+    final boolean resumedInPlace;
+
+    /** Whether its work stands still on its node, for a later attempt. */
+    boolean parked;
+
     /** Whether it has stopped working without saying so. */
     boolean hung;
 
@@ -104,7 +110,12 @@ final class SimulatedAttempt implements Engine.Coordinator {
         repeatWorkOn(1);
         prelude.put(
                 Phase.PREPARING, coordinator.warmUpMillis() + Math.min(MOST_PREPARING_MILLIS, task.cpuMillis() / 5.0));
-        prelude.put(Phase.COMPOSING, (double) composeMillis);
+        Double leftMillis = coordinator.parked.remove(spec.runName());
+        resumedInPlace = leftMillis != null;
+        prelude.put(Phase.COMPOSING, leftMillis == null ? composeMillis : leftMillis);
+        if (resumedInPlace) {
+            prelude.remove(Phase.PREPARING);
+        }
         traced = spec.role().composes() && raced;
         prelude.put(
                 Phase.RESTORING,
@@ -210,6 +221,17 @@ final class SimulatedAttempt implements Engine.Coordinator {
     @Override
     public void suspend() {
         suspending = true;
+    }
+
+    @Override
+    public void yieldTurn() {
+        parked = simulation.hasRoomToPark && phase() == Phase.COMPOSING && running();
+        if (parked) {
+            coordinator.parked.put(spec.runName(), prelude.get(Phase.COMPOSING));
+            ending.complete(new TaskEnding.Interrupted("its turn is over"));
+        } else {
+            suspend();
+        }
     }
 
     @Override

@@ -29,6 +29,8 @@ import org.reachline.platform.transport.Peer;
 
 /** An engine whose jobs are lists of {@link SimulatedTask}, and whose results add up their answers. */
 final class SimulatedEngine implements Engine {
+    private static final long ROOM_BYTES = 1 << 30;
+
     private final Simulation simulation;
     private final SimulatedNode.Life life;
     private final Set<Long> keeping = new HashSet<>();
@@ -51,7 +53,10 @@ final class SimulatedEngine implements Engine {
             return new Driver(CompletableFuture.failedFuture(new OutOfMemoryError("Java heap space")), () -> {});
         }
         CompletableFuture<Void> read = new CompletableFuture<>();
-        life.read(() -> read.complete(null));
+        life.read(() -> {
+            requests.weigh(life.node().fitsOnlyAlone.contains(job.model()) ? 2 * ROOM_BYTES : 1, ROOM_BYTES);
+            read.complete(null);
+        });
         CompletableFuture<JobEnding> ending = read.thenCompose(_ -> pursue(job, requests));
         life.node().driven.add(job.model());
         var _ = ending.whenComplete((_, _) -> life.node().driven.remove(job.model()));

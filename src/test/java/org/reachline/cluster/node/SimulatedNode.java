@@ -149,6 +149,9 @@ final class SimulatedNode {
 
     /** One process. Its events run in order, and not while it is paused. */
     final class Life implements ClusterEnvironment {
+        /** The processor time that each parked run still needs. */
+        final Map<String, Double> parked = new HashMap<>();
+
         final Roles roles;
         final String build = release;
 

@@ -87,6 +87,8 @@ final class Simulation {
     /** Whether a task that only composes stands for the deciders, which use all their cores on the first node. */
     boolean deciding;
 
+    boolean hasRoomToPark = true;
+
     /** How every composition of a race ends at once, unless it is null. */
     TaskEnding compositionsEnd;
 

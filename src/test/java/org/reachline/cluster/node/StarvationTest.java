@@ -296,9 +296,6 @@ class StarvationTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a node takes jobs by the size of their files, and not by the heap that their models need",
-            failsWith = "the readings of sixteen models")
     void aNightOfModelsThatFitOnlyOneByOneIsNotReadAllAtOnceAgainAndAgain() {
         Simulation cluster = Simulation.settled(1);
         for (int id = 0; id < 16; id++) {

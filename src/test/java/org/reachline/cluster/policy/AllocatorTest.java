@@ -59,11 +59,11 @@ class AllocatorTest {
     }
 
     @Test
-    void theCriticalPathIsNotSuspendedBecauseOtherLongTasksCannotBe() {
+    void theCriticalPathIsNotSuspendedWhileOtherLongTasksCanYield() {
         Demand waiter = demand("bob", true, 2_000, Progress.NONE, 0, 2_000, 2_000);
         Demand other = composing("ann", 40);
         assertThat(allocate(4, searching("ann", 1_000, 1), other, other, other, waiter))
-                .containsExactly(1, 1, 1, 1, 0);
+                .containsExactly(1, 0, 1, 1, 1);
     }
 
     @Test
@@ -220,7 +220,7 @@ class AllocatorTest {
             long steadyMillis) {
         Outlook outlook = new Outlook(expectedMillis, progress.cpuMillis(), new SpeedUp(1e-6));
         return new Demand(
-                owner, List.of(), needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis, FIRST_TURN);
+                owner, List.of(), needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis, FIRST_TURN, 0);
     }
 
     private static Demand waitingPerPeer(double waiting, Demand linear) {
@@ -237,7 +237,8 @@ class AllocatorTest {
                 0,
                 linear.stateMillis(),
                 linear.steadyMillis(),
-                FIRST_TURN);
+                FIRST_TURN,
+                0);
     }
 
     private static Demand lost(Demand running) {
@@ -252,7 +253,8 @@ class AllocatorTest {
                 running.heldCores(),
                 0,
                 0,
-                FIRST_TURN);
+                FIRST_TURN,
+                0);
     }
 
     private static Demand waiting(String owner, double cpuSeconds) {

@@ -1,0 +1,76 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
+
+/** Work that gains nothing comes after untried work, whatever it is doing. All times are simulated. */
+class TakingTurnsTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final CheckOptions VERDICTS = CheckOptions.DEFAULT.withVerdictsOnly(true);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void everyRevisionOfAHopelessNightIsTriedEarly(boolean hasRoomToPark) {
+        Simulation cluster = deciding(2, 2);
+        cluster.hasRoomToPark = hasRoomToPark;
+        IntStream.range(0, 150).forEach(id -> cluster.submit("ada", VERDICTS, List.of(proof(id, 100_000))));
+        cluster.time.pass(150 * 10_000 / 4);
+
+        assertThat(cluster.attempts.stream().map(attempt -> attempt.task.id()).distinct())
+                .hasSize(150);
+    }
+
+    @Test
+    void proofsThatAreParkedGoOnAtTheirNodesAndLoseNothing() {
+        Simulation cluster = deciding(4, 2);
+        IntStream.range(0, 80).forEach(id -> cluster.submit("ada", VERDICTS, List.of(proof(id, 30))));
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(cluster.attempts).hasSizeGreaterThan(150);
+        assertThat(cluster.attempts)
+                .filteredOn(attempt -> !attempt.resumedInPlace)
+                .hasSizeLessThan(100);
+    }
+
+    @Test
+    void aDearProofEndsBesideHopelessOnesAlsoIfEachTurnIsLost() {
+        Simulation cluster = deciding(1, 1);
+        cluster.hasRoomToPark = false;
+        IntStream.range(0, 3).forEach(id -> cluster.submit("ada", VERDICTS, List.of(proof(id, 100_000))));
+        SimulatedClient dear = cluster.submit("ada", VERDICTS, List.of(proof(3, 100)));
+
+        assertThat(cluster.time.runUntil(dear::done, HOUR_MILLIS)).isTrue();
+    }
+
+    @Test
+    void anotherOwnersJobPassesEndlessCompositions() {
+        Simulation cluster = new Simulation(1, 1, 2, LedgerLimits.DEFAULT);
+        cluster.time.pass(3_000);
+        IntStream.range(0, 7)
+                .forEach(id ->
+                        cluster.submit("ada", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(id, 100_000))));
+        cluster.time.pass(HOUR_MILLIS / 2);
+        SimulatedClient bob = cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.search(7, 10, 1)));
+
+        assertThat(cluster.time.runUntil(bob::done, 60_000)).isTrue();
+    }
+
+    private static SimulatedTask proof(int id, int seconds) {
+        return SimulatedTask.composition(id, seconds).expecting(new Estimate(10_000, 8));
+    }
+
+    private static Simulation deciding(int nodes, int cores) {
+        Simulation cluster = new Simulation(1, nodes, cores, LedgerLimits.DEFAULT);
+        cluster.deciding = true;
+        cluster.time.pass(3_000);
+        return cluster;
+    }
+}

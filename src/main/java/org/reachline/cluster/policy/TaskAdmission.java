@@ -29,10 +29,8 @@ final class TaskAdmission {
     /** Short tasks may share this part of the cores, and a speculative one, which may be unbounded, hold it. */
     private static final int SPARE_DIVISOR = 8;
 
-    /** An owner without a core shares one after this wait, unless the cores have so many tasks more than one each. */
+    /** An owner without a core shares one after this wait. */
     private static final long SHUT_OUT_MILLIS = 10_000;
-
-    private static final int MOST_FURTHER_TASKS_PER_CORE = 2;
 
     private final Capacity capacity;
     private final List<Grant> needed;
@@ -149,11 +147,14 @@ final class TaskAdmission {
             startCritical(critical);
         }
         int sharedCores = imminent ? 0 : Math.ceilDiv(capacity.cores(), SPARE_DIVISOR);
-        List<Grant> leftOut = new ArrayList<>();
+        int idleCores = idleCoresLeft();
+List<Grant> leftOut = new ArrayList<>();
         for (Grant grant : FairOrder.ofWaiting(needed)) {
             int room = freeCores - keptCores + (isShort(grant) ? sharedCores : 0);
-            if (grant.leastCores <= room && mayStart(grant)) {
+            boolean takesIdleCore = idleCores > 0 && grant.leastCores == 1 && !gathering;
+            if ((grant.leastCores <= room || takesIdleCore) && mayStart(grant)) {
                 give(grant, grant.leastCores);
+                idleCores -= grant.leastCores;
             } else if (grant.leastCores > room && !grant.bulky && !grant.demand.running()) {
                 leftOut.add(grant);
             }
@@ -199,13 +200,17 @@ final class TaskAdmission {
                 .toList();
     }
 
-    /** Short tasks can keep the cores overbooked for long. A core that falls idle meanwhile goes to one that has had no turn yet. */
-    private void startCritical(List<Grant> critical) {
-        int allowed = capacity.coresForLongTasks() - Grant.coresOf(critical);
-        int idleCores = capacity.idleCores()
+    private int idleCoresLeft() {
+        return capacity.idleCores()
                 - needed.stream()
                         .mapToInt(grant -> Math.max(0, grant.cores - grant.demand.heldCores()))
                         .sum();
+    }
+
+    /** Short tasks can keep the cores overbooked for long. A core that falls idle meanwhile goes to one that has had no turn yet. */
+    private void startCritical(List<Grant> critical) {
+        int allowed = capacity.coresForLongTasks() - Grant.coresOf(critical);
+        int idleCores = idleCoresLeft();
         for (Grant grant : critical) {
             int room = grant.demand.outlook().doneMillis() == 0 ? Math.max(freeCores, idleCores) : freeCores;
             if (grant.cores == 0 && !grant.bulky && grant.leastCores <= Math.min(allowed, room) && mayStart(grant)) {
@@ -230,9 +235,12 @@ final class TaskAdmission {
         if (inTheWay.isEmpty() || startInPlaceOf(waiter, yielding, Grant::suspendable)) {
             return;
         }
-        if (isShort(waiter) && freeCores >= -capacity.cores()) {
+        boolean mayShare = freeCores >= -capacity.cores();
+        if (mayShare && isShort(waiter)) {
             give(waiter, 1);
-        } else if (!startInPlaceOf(waiter, yielding, Preemption.mayYieldTo(waiter, needed)) && isShutOut(waiter)) {
+        } else if (!startInPlaceOf(waiter, yielding, Preemption.mayYieldTo(waiter, needed))
+                && mayShare
+                && isShutOut(waiter)) {
             give(waiter, 1);
         }
     }
@@ -240,7 +248,6 @@ final class TaskAdmission {
     private boolean isShutOut(Grant waiter) {
         return waiter.leastCores == 1
                 && waiter.demand.stateMillis() > SHUT_OUT_MILLIS
-                && freeCores > -MOST_FURTHER_TASKS_PER_CORE * capacity.cores()
                 && needed.stream()
                         .noneMatch(grant -> grant.searching() || (grant.cores > 0 && grant.hasOwnerOf(waiter)));
     }

@@ -41,8 +41,11 @@ final class Attempt {
     /** Whether suspicion has left a spread run fewer nodes than it could otherwise have. */
     boolean narrowed;
 
-    /** Whether another attempt held a good part of a node's memory at any time in which this one could go to disk. */
+    /** Whether another attempt held a good part of a node's memory at any time in which this one could go to disk, or was deciding. */
     boolean crowded;
+
+    /** The most memory that it has been seen to hold. */
+    long mostBytes;
 
     /** What it was last told about going to disk. */
     boolean maySpill;
@@ -138,7 +141,9 @@ final class Attempt {
 
     /** Notes the other attempts that hold a good part of the memory of one of its nodes. */
     void reviewNeighbours(long nowMillis) {
+        mostBytes = Math.max(mostBytes, progress.memoryBytes());
         for (WorkerHost host : hosts()) {
+            crowded |= run.task.spec.decides() && othersMayHoldMuchOf(host);
             for (Attempt other : host.attempts.keySet()) {
                 if (!other.equals(this)
                         && other.progress.memoryBytes() / other.seats.size() > host.memoryBytes() / SLIGHT_DIVISOR) {
@@ -147,6 +152,14 @@ final class Attempt {
                 }
             }
         }
+    }
+
+    /** A composition does not say what it holds. */
+    private boolean othersMayHoldMuchOf(WorkerHost host) {
+        List<Attempt> others = host.attempts.keySet().stream().filter(other -> !other.equals(this)).toList();
+        return others.stream().anyMatch(other -> other.progress.phase() == Progress.Phase.COMPOSING)
+                || others.stream().mapToLong(other -> other.progress.memoryBytes() / other.seats.size()).sum()
+                        > host.memoryBytes() / SLIGHT_DIVISOR;
     }
 
     /** Whether its nodes are closed even to the {@link ExpressLane}. */

@@ -151,7 +151,7 @@ final class Attempts {
             if (weighed.phase() == Progress.Phase.SEARCHING) {
                 attempt.unsavedSinceMillis = nowMillis;
             }
-            if (attempt.run.retries.maySpill()) {
+            if (attempt.run.retries.maySpill() || attempt.run.task.spec.decides()) {
                 attempt.reviewNeighbours(nowMillis);
             }
             attempt.reviewCheckpointTime();

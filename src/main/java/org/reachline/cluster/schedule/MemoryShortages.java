@@ -10,6 +10,9 @@ import org.reachline.cluster.protocol.LeaderOrder;
 
 /** Gathers the facts by which a run's {@link MemoryRemedies} choose, and tells attempts whether they may go to disk. */
 final class MemoryShortages {
+    /** An attempt that has never held this part of its node's memory is not what filled it. */
+    private static final int OWN_DOING_DIVISOR = 4;
+
     private final Fleet fleet;
     private final Collection<Attempt> underWay;
     private final LongSupplier clockMillis;
@@ -41,7 +44,7 @@ final class MemoryShortages {
                 filled.size(),
                 WorkerHost.coresOf(filled),
                 attempt.progress.states(),
-                fleet.local ? !attempt.maySpill : occupancy.shared(),
+                (fleet.local ? !attempt.maySpill : occupancy.shared()) && mayHaveMoreAlone(attempt),
                 !fleet.local && attempt.crowded,
                 couldHaveMoreNodes(attempt));
         run.didWithoutMissingNodes |= !shortage.moreToBeHad() && fleet.awaitsNodes(clockMillis.getAsLong());
@@ -54,6 +57,14 @@ final class MemoryShortages {
             remedies.allowSpilling();
         }
         return remedies.next(shortage);
+    }
+
+    /** Proofs that have filled the memory themselves would only do so again, and they have their node to themselves once at most. */
+    private static boolean mayHaveMoreAlone(Attempt attempt) {
+        return !attempt.run.task.spec.decides()
+                || (!attempt.run.hasLackedMemory()
+                        && (attempt.crowded
+                                || attempt.mostBytes < attempt.coordinator().memoryBytes() / OWN_DOING_DIVISOR));
     }
 
     /** Takes an attempt that has met a limit, as the disk has some. Tells whether it went there for want of nodes that it can still have. */

@@ -1,11 +1,13 @@
 package org.reachline.cluster.schedule;
 
+import java.util.stream.Stream;
+
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * Gives the machine of a local check to one run at a time, once that has run out of memory beside others. It waits until no other is needed,
- * and keeps the machine to its end: there is no other node to try, and no other owner whom it could starve.
+ * Gives the machine of a local check to one run at a time, once that has run out of memory beside others. It waits until no other is needed but staler ones,
+ * and keeps the machine until it is staler than those: there is no other node to try, and no other owner whom it could starve.
  */
 final class SolitaryRuns {
     private final Runs runs;
@@ -24,12 +26,22 @@ final class SolitaryRuns {
                 runs.due().stream().filter(run -> !run.hasLackedMemory()).toList();
         Run solitary = runs.due().stream()
                 .filter(run -> run.hasLackedMemory() && run.task.confirmed)
-                .max(Comparator.comparing(run -> run.attempt != null))
+                .max(Comparator.<Run, Boolean>comparing(run -> run.attempt != null).thenComparingInt(run -> -run.staleness()))
                 .orElse(null);
-        if (solitary != null && solitary.attempt != null) {
-            return List.of(solitary);
+        if (solitary == null) {
+            return others;
         }
-        if (solitary == null || others.stream().anyMatch(run -> run.task.confirmed)) {
+        int leastStaleness = others.stream()
+                .filter(run -> run.task.confirmed)
+                .mapToInt(Run::staleness)
+                .min()
+                .orElse(Integer.MAX_VALUE);
+        if (solitary.attempt != null) {
+            // Beside the others, it yields as any stale run does.
+            return leastStaleness < solitary.staleness()
+                    ? Stream.concat(Stream.of(solitary), others.stream()).toList()
+                    : List.of(solitary);
+        } else if (leastStaleness <= solitary.staleness()) {
             return others;
         }
         List.copyOf(host.attempts.keySet()).forEach(attempts::yieldCores);

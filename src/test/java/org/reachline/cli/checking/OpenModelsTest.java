@@ -50,6 +50,27 @@ class OpenModelsTest {
         assertThat(seats).hasSize(4);
     }
 
+    @Test
+    void aModelThatWorksInVainGivesWayToUntriedOnesOnlyAndComesBackAfterThem() {
+        List<OpenModels.Seat> again = new ArrayList<>();
+        List<String> askedToLeave = new ArrayList<>();
+        IntStream.range(0, 3).forEach(_ -> open.enter(seats::add));
+        seats.get(0).weigh(1L << 40);
+        seats.get(1).leave();
+        seats.get(0).offer(() -> askedToLeave.add("first"));
+        assertThat(askedToLeave).containsExactly("first");
+
+        open.enterAgain(again::add);
+        seats.get(0).leave();
+        assertThat(seats).hasSize(3);
+        seats.get(2).weigh(1L << 40);
+        open.enterAgain(again::add);
+        seats.get(2).offer(() -> askedToLeave.add("third"));
+
+        assertThat(again).hasSize(1);
+        assertThat(askedToLeave).containsExactly("first");
+    }
+
     /** Its time limit has passed while it was read. */
     @Test
     void aModelThatIsReadAfterItHasLeftTakesNoRoom() {

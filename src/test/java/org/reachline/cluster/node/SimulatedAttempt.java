@@ -56,7 +56,9 @@ final class SimulatedAttempt implements Engine.Coordinator {
     /** Whether it has stopped working without saying so. */
     boolean hung;
 
-    /** The lost nodes that it was told of. */
+    long decidingBytes;
+
+/** The lost nodes that it was told of. */
     final List<Peer> lostLeavers = new ArrayList<>();
 
     /** What the leader has last given it. */
@@ -159,7 +161,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
                         time);
             case COMPOSING -> {
                 if (spec.task().decides()) {
-                    yield new Progress(0, 0, Phase.DECIDING, composed, 32, 0);
+                    yield new Progress(0, 0, Phase.DECIDING, composed, 32, decidingBytes);
                 }
                 // In a race, it finds its states in a tenth of its time.
                 double part = raced ? Math.min(1, 10.0 * composed / composeMillis) : 0;

@@ -1,5 +1,9 @@
 package org.reachline.cluster.node;
 
+import org.junit.jupiter.params.provider.CsvSource;
+
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -61,6 +65,27 @@ class TakingTurnsTest {
         SimulatedClient bob = cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.search(7, 10, 1)));
 
         assertThat(cluster.time.runUntil(bob::done, 60_000)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1", "100, 2"})
+    void aProofThatRanOutOfMemoryBeginsAgainOnlyIfThatWasOthersDoingAndOnlyOnce(int divisor, int attempts) {
+        Simulation cluster = deciding(1, 1);
+        cluster.submit("ada", VERDICTS, List.of(proof(0, 100_000)));
+        for (int round = 0; round < 6; round++) {
+            cluster.time.pass(20_000);
+            cluster.submit("guest-" + round, VERDICTS, List.of(SimulatedTask.composition(1 + round, 1.4)));
+            List<SimulatedAttempt> proving = attemptsAtFirst(cluster).filter(SimulatedAttempt::running).toList();
+            proving.forEach(attempt -> attempt.decidingBytes = cluster.nodes.getFirst().memoryBytes() / divisor);
+            cluster.time.pass(1_200);
+            proving.forEach(SimulatedAttempt::runOutOfMemory);
+        }
+
+        assertThat(attemptsAtFirst(cluster).filter(SimulatedAttempt::ranOutOfMemory)).hasSize(attempts);
+    }
+
+    private static Stream<SimulatedAttempt> attemptsAtFirst(Simulation cluster) {
+        return cluster.attempts.stream().filter(attempt -> attempt.task.id() == 0);
     }
 
     private static SimulatedTask proof(int id, int seconds) {

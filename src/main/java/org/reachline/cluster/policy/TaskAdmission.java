@@ -148,7 +148,7 @@ final class TaskAdmission {
         }
         int sharedCores = imminent ? 0 : Math.ceilDiv(capacity.cores(), SPARE_DIVISOR);
         int idleCores = idleCoresLeft();
-List<Grant> leftOut = new ArrayList<>();
+        List<Grant> leftOut = new ArrayList<>();
         for (Grant grant : FairOrder.ofWaiting(needed)) {
             int room = freeCores - keptCores + (isShort(grant) ? sharedCores : 0);
             boolean takesIdleCore = idleCores > 0 && grant.leastCores == 1 && !gathering;

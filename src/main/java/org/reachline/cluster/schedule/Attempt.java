@@ -156,9 +156,13 @@ final class Attempt {
 
     /** A composition does not say what it holds. */
     private boolean othersMayHoldMuchOf(WorkerHost host) {
-        List<Attempt> others = host.attempts.keySet().stream().filter(other -> !other.equals(this)).toList();
+        List<Attempt> others = host.attempts.keySet().stream()
+                .filter(other -> !other.equals(this))
+                .toList();
         return others.stream().anyMatch(other -> other.progress.phase() == Progress.Phase.COMPOSING)
-                || others.stream().mapToLong(other -> other.progress.memoryBytes() / other.seats.size()).sum()
+                || others.stream()
+                                .mapToLong(other -> other.progress.memoryBytes() / other.seats.size())
+                                .sum()
                         > host.memoryBytes() / SLIGHT_DIVISOR;
     }
 

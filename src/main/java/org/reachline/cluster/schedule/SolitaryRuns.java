@@ -1,9 +1,8 @@
 package org.reachline.cluster.schedule;
 
-import java.util.stream.Stream;
-
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Gives the machine of a local check to one run at a time, once that has run out of memory beside others. It waits until no other is needed but staler ones,
@@ -26,7 +25,8 @@ final class SolitaryRuns {
                 runs.due().stream().filter(run -> !run.hasLackedMemory()).toList();
         Run solitary = runs.due().stream()
                 .filter(run -> run.hasLackedMemory() && run.task.confirmed)
-                .max(Comparator.<Run, Boolean>comparing(run -> run.attempt != null).thenComparingInt(run -> -run.staleness()))
+                .max(Comparator.<Run, Boolean>comparing(run -> run.attempt != null)
+                        .thenComparingInt(run -> -run.staleness()))
                 .orElse(null);
         if (solitary == null) {
             return others;

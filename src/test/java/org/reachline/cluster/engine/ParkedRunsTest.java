@@ -1,6 +1,7 @@
 package org.reachline.cluster.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

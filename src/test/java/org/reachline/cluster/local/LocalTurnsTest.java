@@ -3,6 +3,7 @@ package org.reachline.cluster.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.Job;
 import org.reachline.check.Status;
 import org.reachline.decide.Decider;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.store.Store;
-import org.reachline.model.language.ParsedModel;
-import org.reachline.model.language.ModelReader;
-import org.reachline.model.language.Sources;
 
 /** Real threads that poll, under a local check's scheduler. */
 @Timeout(300)
@@ -51,9 +52,21 @@ class LocalTurnsTest {
 
     /** It looks too large to be counted before its proofs have ended. */
     private static ParsedModel line(int delay) {
-        return ModelReader.parse(new Sources("m.tnces", Map.of("m.tnces", IntStream.range(0, 101)
-                .mapToObj(step -> "place p%d%s  transition t%d : p%d[%d, %d] -> p%d "
-                        .formatted(step, step == 0 ? " = 1" : "", step, step, delay + step, delay + step, (step + 1) % 101))
-                .collect(joining("", "module M { ", "} configuration C { instance m : M }")).getBytes(UTF_8))));
+        return ModelReader.parse(new Sources(
+                "m.tnces",
+                Map.of(
+                        "m.tnces",
+                        IntStream.range(0, 101)
+                                .mapToObj(step -> "place p%d%s  transition t%d : p%d[%d, %d] -> p%d "
+                                        .formatted(
+                                                step,
+                                                step == 0 ? " = 1" : "",
+                                                step,
+                                                step,
+                                                delay + step,
+                                                delay + step,
+                                                (step + 1) % 101))
+                                .collect(joining("", "module M { ", "} configuration C { instance m : M }"))
+                                .getBytes(UTF_8))));
     }
 }

@@ -58,7 +58,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
 
     long decidingBytes;
 
-/** The lost nodes that it was told of. */
+    /** The lost nodes that it was told of. */
     final List<Peer> lostLeavers = new ArrayList<>();
 
     /** What the leader has last given it. */

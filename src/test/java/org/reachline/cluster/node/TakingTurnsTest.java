@@ -1,15 +1,13 @@
 package org.reachline.cluster.node;
 
-import org.junit.jupiter.params.provider.CsvSource;
-
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.model.task.CheckOptions;
@@ -75,13 +73,16 @@ class TakingTurnsTest {
         for (int round = 0; round < 6; round++) {
             cluster.time.pass(20_000);
             cluster.submit("guest-" + round, VERDICTS, List.of(SimulatedTask.composition(1 + round, 1.4)));
-            List<SimulatedAttempt> proving = attemptsAtFirst(cluster).filter(SimulatedAttempt::running).toList();
-            proving.forEach(attempt -> attempt.decidingBytes = cluster.nodes.getFirst().memoryBytes() / divisor);
+            List<SimulatedAttempt> proving =
+                    attemptsAtFirst(cluster).filter(SimulatedAttempt::running).toList();
+            proving.forEach(
+                    attempt -> attempt.decidingBytes = cluster.nodes.getFirst().memoryBytes() / divisor);
             cluster.time.pass(1_200);
             proving.forEach(SimulatedAttempt::runOutOfMemory);
         }
 
-        assertThat(attemptsAtFirst(cluster).filter(SimulatedAttempt::ranOutOfMemory)).hasSize(attempts);
+        assertThat(attemptsAtFirst(cluster).filter(SimulatedAttempt::ranOutOfMemory))
+                .hasSize(attempts);
     }
 
     private static Stream<SimulatedAttempt> attemptsAtFirst(Simulation cluster) {

@@ -24,7 +24,7 @@ import org.reachline.testing.RecordShapes;
 final class FormatVersionsTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            cluster.protocol.Protocols.MESSAGES | 2 58791715c665 | cluster.protocol.Packet cluster.protocol.SessionMessage cluster.protocol.TaskEnding \
+            cluster.protocol.Protocols.MESSAGES | 2 df356e06dc50 | cluster.protocol.Packet cluster.protocol.SessionMessage cluster.protocol.TaskEnding \
                 cluster.protocol.JobOutline cluster.protocol.PackedSources$Contents cluster.node.ClientRequest cluster.node.Response \
                 cluster.export.StretchRequest$Relayed check.Answer check.Result decide.Decisions decide.Question model.language.ParsedModel \
                 explore.message.Envelope explore.message.Inventory explore.message.Sweep explore.node.CopiedFiles$Request \
@@ -37,7 +37,7 @@ final class FormatVersionsTest {
             cluster.jobs.Records.VERSION | 8 371d0b86e8d2 | cluster.jobs.StoredJob cluster.jobs.EndRecord cluster.protocol.JobOutline check.Result \
                 cluster.protocol.PackedSources$Contents cluster.jobs.TokenLedger$Grant cluster.jobs.TokenLedger$Revocation \
                 cluster.jobs.RetentionLedger$Stored cluster.jobs.NodeLedger$Nodes cluster.jobs.CheckpointLedger$Log cluster.jobs.JobNotes$Note
-            cluster.jobs.JobNotes.VERDICTS_VERSION | verdicts 1.9.4 bd379fd4dfb8 | check.VerdictLog$News model.task.VerdictsSoFar
+            cluster.jobs.JobNotes.VERDICTS_VERSION | verdicts 1.9.4 03beb83ee982 | check.VerdictLog$News model.task.VerdictsSoFar
             catalog.disk.Copy.LABEL_VERSION | 5 06f7dbd0c900 | catalog.disk.CopyLabel
             catalog.disk.CatalogFolder.ROSTER_VERSION | 2 e2c70d99e902 | catalog.protocol.Roster
             explore.coordinator.Pointer.VERSION | 3 d50d06c1d97a | explore.coordinator.Pointer explore.coordinator.Manifest explore.forward.SetEncoding \

@@ -6,6 +6,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -61,9 +62,14 @@ public final class Board {
 
     private final Set<List<String>> triggeredFamilies = new HashSet<>();
 
+    private final Map<Question, Obstacle> obstacles = new HashMap<>();
+    private long obstacleChanges;
+
     private boolean hasFinding;
     private @Nullable String contradiction;
     private long postsOfDeciders;
+
+    private record Obstacle(String words, long weight) {}
 
     public Board(ModelQuestions questions) {
         this(questions, () -> {});
@@ -319,6 +325,26 @@ public final class Board {
 
     public synchronized List<String> rebuilt(int configuration) {
         return List.copyOf(rebuilt.get(configuration));
+    }
+
+    /** Notes for the result what keeps some questions from a proof. It replaces what was noted before, unless that has a greater weight. */
+    public synchronized void noteObstacle(Collection<Question> some, String words, long weight) {
+        for (Question question : some) {
+            Obstacle known = obstacles.get(question);
+            if (isOpen(question) && (known == null || known.weight <= weight)) {
+                obstacles.put(question, new Obstacle(words, weight));
+                obstacleChanges += known != null && known.words.equals(words) ? 0 : 1;
+            }
+        }
+    }
+
+    public synchronized Optional<String> obstacle(Question question) {
+        return Optional.ofNullable(obstacles.get(question)).map(Obstacle::words);
+    }
+
+    /** Returns a number that grows whenever an obstacle changes. */
+    public synchronized long obstacleChanges() {
+        return obstacleChanges;
     }
 
     /** Returns what some work reads of the board at one moment. */

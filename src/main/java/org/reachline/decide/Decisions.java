@@ -2,7 +2,9 @@ package org.reachline.decide;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.reachline.model.task.Witness;
  * @param configurations one for each of the model's, or none if it has only {@link #newOn new} rulings
  * @param largestSeen by property, as is the next
  * @param open how many required questions are open
+ * @param obstacles what keeps some of those from a proof, each with their places
  * @param distrusted whether the board has ceased to trust the deciders
  * @param contradiction see {@link Board#contradiction}
  */
@@ -32,6 +35,7 @@ public record Decisions(
         Map<Integer, Long> largestSeen,
         Map<Integer, Long> smallestSeen,
         int open,
+        Map<String, List<Integer>> obstacles,
         boolean distrusted,
         @Nullable String contradiction) {
     /** The first three are sets of transitions or places, as {@link java.util.BitSet#toByteArray} gives them. */
@@ -65,6 +69,7 @@ public record Decisions(
                     largest,
                     smallest,
                     countOpen(board),
+                    obstaclesOn(board),
                     !board.trustsDeciders(),
                     board.contradiction().orElse(null));
         });
@@ -87,6 +92,7 @@ public record Decisions(
                     Map.of(),
                     Map.of(),
                     countOpen(board),
+                    Map.of(),
                     !board.trustsDeciders(),
                     board.contradiction().orElse(null));
         });
@@ -102,6 +108,19 @@ public record Decisions(
         return rulings;
     }
 
+    private static Map<String, List<Integer>> obstaclesOn(Board board) {
+        List<Question> all = board.questions().all();
+        Map<String, List<Integer>> obstacles = new TreeMap<>();
+        IntStream.range(0, all.size())
+                .filter(index ->
+                        board.isOpen(all.get(index)) && board.questions().isRequired(all.get(index)))
+                .forEach(index -> board.obstacle(all.get(index))
+                        .ifPresent(words -> obstacles
+                                .computeIfAbsent(words, _ -> new ArrayList<>())
+                                .add(index)));
+        return obstacles;
+    }
+
     private static int countOpen(Board board) {
         return (int) board.open().stream().filter(board.questions()::isRequired).count();
     }
@@ -110,7 +129,7 @@ public record Decisions(
     public Decisions onlyRuns() {
         Map<Integer, Ruling> runs = new TreeMap<>(
                 Maps.filterValues(rulings, ruling -> ruling instanceof Ruling.Failed && !lacksTrace(ruling)));
-        return new Decisions(questions, runs, List.of(), Map.of(), Map.of(), open, true, null);
+        return new Decisions(questions, runs, List.of(), Map.of(), Map.of(), open, Map.of(), true, null);
     }
 
     /** The findings get the room first. */
@@ -153,6 +172,8 @@ public record Decisions(
         for (int index = 0; index < configurations.size(); index++) {
             postProofs(board, index, configurations.get(index));
         }
+        obstacles.forEach((words, indexes) ->
+                board.noteObstacle(Lists.transform(indexes, board.questions().all()::get), words, 0));
     }
 
     /** Posts only the finding with the shortest run, which spares a first report the replays of all others. Returns false if there is none. */

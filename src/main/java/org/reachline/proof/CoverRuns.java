@@ -136,7 +136,12 @@ final class CoverRuns {
     <T> Optional<T> explore(CoverNet net, long mostWork, Function<CoverSearch, Optional<T>> work) {
         try (MemoryAccount memory = resources.memory().newAccount()) {
             CoverSearch search = new CoverSearch(net, memory, mostWork);
-            Optional<T> found = work.apply(search);
+            Optional<T> found;
+            try {
+                found = work.apply(search);
+            } finally {
+                Errand.current().ifPresent(errand -> errand.spend(search.work()));
+            }
             LOG.debug(
                     "{}: {} swaps, {} markings, {} moves, {} bytes",
                     found.isPresent() ? "found" : "nothing",

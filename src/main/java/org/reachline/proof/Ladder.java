@@ -134,12 +134,14 @@ public final class Ladder implements Decider {
             beginSafety(effort, work);
             duties.postUnenteredModes();
             clusters.forEach(ModeCluster::reviewProgress);
-            addWaits(effort, work);
+            WaitRounds waits = new WaitRounds(board, clusters, time, effort);
+            waits.begin(work);
             Map<PathGoal, BitSet> known;
             do {
                 known = winningEntries();
                 provePaths(known, effort, work);
             } while (!known.equals(winningEntries()) && !board.isDecided());
+            waits.end(work);
             duties.postUnenteredModes();
         }
 
@@ -151,14 +153,6 @@ public final class Ladder implements Decider {
             }));
             if (!effort.hasLemmas() || !clusters.stream().allMatch(time::isBounded)) {
                 work.doAll();
-            }
-        }
-
-        private void addWaits(Effort effort, PassWork work) {
-            Supplier<ModeCluster> union = Suppliers.memoize(() -> ModeCluster.unionOf(clusters));
-            for (WaitFamily family : WaitFamily.allOpen(board)) {
-                (family.isLocal() ? clusters : List.of(union.get()))
-                        .forEach(cluster -> work.add(() -> new WaitProof(board, cluster, family).prove(effort, time)));
             }
         }
 

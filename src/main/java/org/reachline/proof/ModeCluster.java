@@ -17,6 +17,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.decide.Board;
+import org.reachline.decide.Question;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula.Fires;
@@ -24,6 +25,7 @@ import org.reachline.proof.cover.CoverQuery;
 import org.reachline.proof.cover.InterfaceQuery;
 import org.reachline.proof.cover.PathQuery;
 import org.reachline.proof.cover.SafetyQuery;
+import org.reachline.proof.cover.WaitQuery;
 import org.reachline.proof.line.Boundaries;
 import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover;
@@ -143,6 +145,10 @@ final class ModeCluster {
         return effort == Effort.ALL && lineFits ? Effort.LARGE_LINE : effort;
     }
 
+    Errand errandFor(List<Question> questions, Effort effort) {
+        return new Errand(board, questions, effort);
+    }
+
     boolean isWholeLine(Rung rung) {
         return rung.stations().equals(graph.stations);
     }
@@ -156,7 +162,11 @@ final class ModeCluster {
     /** Whether a kind of query is worth trying on a rung, after what others have cost. A slice with a small budget gets hulls only if it is too large without. */
     boolean mayFit(Class<?> kind, Rung rung) {
         boolean isSliceOfHulls = rung.mostZones() == 1 && rung.mostWork() <= Effort.SLICES.sliceWork;
-        return !isTooLarge(kind, rung) && (!isSliceOfHulls || isTooLarge(kind, rung.withZones(CoverQuery.MANY_ZONES)));
+        if (isTooLarge(kind, rung)) {
+            Errand.current().ifPresent(errand -> errand.noteSearch(this, rung, false));
+            return false;
+        }
+        return !isSliceOfHulls || isTooLarge(kind, rung.withZones(CoverQuery.MANY_ZONES));
     }
 
     /** No search is smaller than one for safety. */
@@ -169,6 +179,8 @@ final class ModeCluster {
     /** Returns nothing if the search passes the rung's budget. */
     <A> Optional<A> ask(Cover cover, CoverQuery<A> query, Rung rung) {
         Class<?> kind = query.getClass();
+        // Only a wait's own searches can be put off. Its lemmas are shared with others, which may be waiting for them.
+        Errand.current().filter(_ -> kind == WaitQuery.class).ifPresent(errand -> errand.putOffIfDear(rung));
         Stopwatch watch = Stopwatch.createStarted();
         CoverRuns.Outcome<A> outcome = runs.attempt(cover.net(), query, rung.mostWork());
         Optional<A> answer = outcome.solved().map(CoverRuns.Solved::answer);
@@ -184,6 +196,7 @@ final class ModeCluster {
         } else if (answer.isPresent() && isWholeLine(rung) && kind == PathQuery.class) {
             lineFits = true;
         }
+        Errand.current().ifPresent(errand -> errand.noteSearch(this, rung, answer.isPresent()));
         return answer;
     }
 

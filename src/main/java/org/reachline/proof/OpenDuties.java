@@ -116,12 +116,11 @@ final class OpenDuties {
                 .anyMatch(mode -> transition.transitions().get(mode).stream().anyMatch(board.fired(mode)::get));
     }
 
-    /** Returns the questions that wait for some duties. */
-    List<Question> questionsOf(List<SafetyDuty> duties) {
-        return duties.stream()
-                .flatMap(duty -> neededBy.get(duty).stream())
-                .distinct()
-                .toList();
+    Errand errandFor(List<SafetyDuty> duties, Effort effort) {
+        return new Errand(
+                board,
+                duties.stream().flatMap(duty -> neededBy.get(duty).stream()).toList(),
+                effort);
     }
 
     void post(SafetyDuty duty, String words) {

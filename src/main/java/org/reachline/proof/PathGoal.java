@@ -1,8 +1,10 @@
 package org.reachline.proof;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
@@ -85,6 +87,12 @@ final class PathGoal {
                 .filter(StateFormula.ExistsUntil.class::isInstance)
                 .toList();
         return takesSwitches() && all.size() == 1 ? (StateFormula.ExistsUntil) all.getFirst() : null;
+    }
+
+    /** Returns the questions that need it in any of some modes. */
+    Stream<Question> questionsAmong(List<Integer> modes) {
+        return needs.keySet().stream()
+                .filter(question -> !Collections.disjoint(needs.getOrDefault(question, List.of()), modes));
     }
 
     /** Returns those of some modes in which an open question lacks it. */

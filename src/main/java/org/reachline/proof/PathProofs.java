@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.reachline.decide.Question;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.CoverRun;
 import org.reachline.proof.cover.PathFormula;
@@ -145,7 +146,16 @@ final class PathProofs {
     /** A goal that only warnings need is judged if a search is made for others. */
     private void attempt(Rung rung, List<PathGoal> some, Reads reads) {
         List<PathGoal> open = some.stream().filter(this::isWanted).toList();
-        if (open.stream().noneMatch(PathGoal::isRequired) || !cluster.mayFit(PathQuery.class, rung)) {
+        if (open.stream().anyMatch(PathGoal::isRequired)) {
+            List<Question> questions = open.stream()
+                    .flatMap(goal -> goal.questionsAmong(cluster.modes))
+                    .toList();
+            var _ = cluster.errandFor(questions, effort).run(() -> search(rung, open, reads));
+        }
+    }
+
+    private void search(Rung rung, List<PathGoal> open, Reads reads) {
+        if (!cluster.mayFit(PathQuery.class, rung)) {
             return;
         }
         CoverBuilder builder = newCover(rung, reads, open.stream().anyMatch(PathGoal::takesSwitches));

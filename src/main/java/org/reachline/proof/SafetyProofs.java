@@ -92,6 +92,7 @@ final class SafetyProofs {
             Lemmas before = cluster.lemmas;
             climb(
                     cluster,
+                    effort,
                     stages.get(stage)
                             .apply(open.wantedIn(cluster.modes, effort))
                             .toList());
@@ -163,22 +164,23 @@ final class SafetyProofs {
     }
 
     /** All take their first rung, then all their second, and so on. So a hopeless duty holds up no other, and cheap lemmas come first. */
-    private void climb(ModeCluster cluster, List<Ascent> ascents) {
+    private void climb(ModeCluster cluster, Effort effort, List<Ascent> ascents) {
         int height =
                 ascents.stream().mapToInt(ascent -> ascent.rungs.size()).max().orElse(0);
         for (int level = 0; level < height; level++) {
             for (Ascent ascent : ascents) {
                 if (level < ascent.rungs.size()) {
-                    tryRung(cluster, ascent.rungs.get(level), ascent.duties);
+                    Rung rung = ascent.rungs.get(level);
+                    List<SafetyDuty> left = ascent.duties.stream()
+                            .filter(duty -> open.isWanted(duty, Effort.SLICES))
+                            .toList();
+                    var _ = open.errandFor(left, effort).run(() -> tryRung(cluster, rung, left));
                 }
             }
         }
     }
 
-    private void tryRung(ModeCluster cluster, Rung rung, List<SafetyDuty> duties) {
-        List<SafetyDuty> left = duties.stream()
-                .filter(duty -> open.isWanted(duty, Effort.SLICES))
-                .toList();
+    private void tryRung(ModeCluster cluster, Rung rung, List<SafetyDuty> left) {
         if (left.isEmpty() || !cluster.mayFit(SafetyQuery.class, rung)) {
             return;
         }

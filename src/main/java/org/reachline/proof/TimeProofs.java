@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -74,11 +75,17 @@ final class TimeProofs {
      */
     boolean rulesOutInstantLoops(
             ModeCluster cluster, List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
-        return suspects(cluster, modes, followed, rare)
-                .filter(suspects -> new Reads(List.of(), List.of(InstantLoopSearch.starting(suspects, line)))
-                        .stations(line, modes).stream()
-                                .allMatch(station -> InstantLoopSearch.rulesOut(cluster, station, suspects, followed)))
-                .isPresent();
+        Optional<Fires> found = suspects(cluster, modes, followed, rare);
+        if (found.isEmpty()) {
+            Errand.current().ifPresent(Errand::noteInstantSwitches);
+            return false;
+        }
+        OptionalInt looping = new Reads(List.of(), List.of(InstantLoopSearch.starting(found.get(), line)))
+                .stations(line, modes).stream()
+                        .filter(station -> !InstantLoopSearch.rulesOut(cluster, station, found.get(), followed))
+                        .findFirst();
+        looping.ifPresent(station -> Errand.current().ifPresent(errand -> errand.noteInstantLoop(station, line)));
+        return looping.isEmpty();
     }
 
     private boolean structureRulesOutInstantLoops(

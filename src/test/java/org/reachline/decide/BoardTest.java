@@ -67,7 +67,8 @@ class BoardTest {
     private Decisions sent(List<Move> failing) {
         Map<Integer, Ruling> rulings =
                 Map.of(board.questions().all().indexOf(WHOLE), new Ruling.Failed("a walk", failing));
-        return new Decisions(board.questions().digest(), rulings, List.of(), Map.of(), Map.of(), 0, false, null);
+        return new Decisions(
+                board.questions().digest(), rulings, List.of(), Map.of(), Map.of(), 0, Map.of(), false, null);
     }
 
     /** The lamp can be mended only late in the loop's second wait. */

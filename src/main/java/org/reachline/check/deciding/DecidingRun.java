@@ -40,6 +40,9 @@ final class DecidingRun implements TaskRun {
     /** A changed board is copied no more often than this. */
     private static final Duration LEAST_BETWEEN_INTERIMS = Duration.ofMillis(100);
 
+    /** The same for one that only tells anew why some questions are open. */
+    private static final Duration LEAST_BETWEEN_OBSTACLES = Duration.ofSeconds(2);
+
     private static final int MOST_USEFUL_CORES = 32;
 
     /** How often a run that may give up looks at its progress. */
@@ -69,6 +72,7 @@ final class DecidingRun implements TaskRun {
     private boolean whole = true;
 
     private Optional<Answer> interim = Optional.empty();
+    private long copiedObstacles;
 
     /** @param generation that of the stored proofs which may be used */
     DecidingRun(
@@ -196,7 +200,10 @@ final class DecidingRun implements TaskRun {
     }
 
     private synchronized void copyBoard(Board posted) {
-        if (changed.getAndSet(false)) {
+        long obstacles = posted.obstacleChanges();
+        if (changed.getAndSet(false)
+                || (obstacles != copiedObstacles && sinceInterim.elapsed().compareTo(LEAST_BETWEEN_OBSTACLES) >= 0)) {
+            copiedObstacles = obstacles;
             interim = Optional.of(Answer.of(Decisions.of(posted), Source.PROVED));
             sinceInterim.reset().start();
         }

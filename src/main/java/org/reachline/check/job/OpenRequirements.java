@@ -1,8 +1,10 @@
 package org.reachline.check.job;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -25,6 +27,7 @@ final class OpenRequirements {
     private final Model model;
     private final List<Question> open;
     private final Set<UndecidedProperty> doubts = new LinkedHashSet<>();
+    private final Map<UndecidedProperty, String> obstacles = new HashMap<>();
 
     /** @param fairPathSites the verdicts of {@link FairPathSites} that a count has given */
     OpenRequirements(Board board, KnownWarnings warnings, List<PropertyResult> fairPathSites) {
@@ -41,6 +44,7 @@ final class OpenRequirements {
                     && !questions.allows(what, local.configuration())
                     && (what != Allowance.EVERY_TARGET_ENTERED || targets.contains(local.configuration()))) {
                 doubts.add(new UndecidedProperty(what, local.configuration()));
+                obstacles.putIfAbsent(new UndecidedProperty(what, local.configuration()), obstacleOf(question));
             }
         }
         FairPathSites.inDoubt(board, fairPathSites)
@@ -93,23 +97,32 @@ final class OpenRequirements {
                                     .invariants()
                                     .get(index)
                                     .location(),
-                            whyBuiltIn.apply(new UndecidedProperty(Allowance.DEADLOCK, where))));
+                            whyBuiltIn.apply(new UndecidedProperty(Allowance.DEADLOCK, where)) + obstacleOf(question)));
                 case Question.NoDeadlock(int where) ->
                     undecided.add(ofState(
                             question,
                             model.configurations().get(where).location(),
-                            whyBuiltIn.apply(new UndecidedProperty(Allowance.DEADLOCK, where))));
+                            whyBuiltIn.apply(new UndecidedProperty(Allowance.DEADLOCK, where)) + obstacleOf(question)));
                 case Question.PropertyHolds(int index) -> {
                     Property property = questions.properties().get(index);
                     undecided.add(new Undecided(
-                            property.name(), property.configuration(), property.location(), whyOwn.apply(property)));
+                            property.name(),
+                            property.configuration(),
+                            property.location(),
+                            whyOwn.apply(property) + obstacleOf(question)));
                 }
                 default -> {}
             }
         }
-        doubts.forEach(doubt ->
-                doubt.unlessRuled(questions.parsed(), whyBuiltIn.apply(doubt)).ifPresent(undecided::add));
+        doubts.forEach(doubt -> doubt.unlessRuled(
+                        questions.parsed(), whyBuiltIn.apply(doubt) + obstacles.getOrDefault(doubt, ""))
+                .ifPresent(undecided::add));
         return undecided;
+    }
+
+    /** Returns what to add to the cause. */
+    private String obstacleOf(Question question) {
+        return board.obstacle(question).map(words -> "; " + words).orElse("");
     }
 
     private Undecided ofState(Question question, Location location, String cause) {

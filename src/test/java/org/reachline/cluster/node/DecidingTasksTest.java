@@ -170,7 +170,8 @@ class DecidingTasksTest {
                                         new VerdictsSoFar(0, 1, 9, List.of(), List.of("takt")),
                                         new VerdictLog.News(
                                                 new Decisions(
-                                                        0, Map.of(), List.of(), Map.of(), Map.of(), 9, false, null),
+                                                        0, Map.of(), List.of(), Map.of(), Map.of(), 9, Map.of(), false,
+                                                        null),
                                                 List.of())));
             }
         }

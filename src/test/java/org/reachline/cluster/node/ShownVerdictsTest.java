@@ -260,7 +260,16 @@ class ShownVerdictsTest {
                 .show(
                         new VerdictsSoFar(question + 1, 0, 9, List.of(), List.of()),
                         new VerdictLog.News(
-                                new Decisions(0, Map.of(question, pass), List.of(), Map.of(), Map.of(), 9, false, null),
+                                new Decisions(
+                                        0,
+                                        Map.of(question, pass),
+                                        List.of(),
+                                        Map.of(),
+                                        Map.of(),
+                                        9,
+                                        Map.of(),
+                                        false,
+                                        null),
                                 List.of(FOUND)));
     }
 

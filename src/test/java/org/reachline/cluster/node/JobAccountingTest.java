@@ -12,6 +12,7 @@ import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.leader.ClientRequestHandler;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.KnownIssue;
 
@@ -33,6 +34,20 @@ class JobAccountingTest {
                 .allMatch(job ->
                         job.activity().stalledSeconds() == 0 && job.cost().restarts() == 0);
         assertThat(jobs()).anyMatch(job -> job.cost().waitingMillis() > 90_000);
+    }
+
+    @Test
+    void norIsOneThatAwaitsCoresAfterAFault() {
+        IntStream.range(0, 4)
+                .forEach(id -> submit(SimulatedTask.composition(id, 400).expecting(new Estimate(400_000, 1))));
+        cluster.time.pass(20_000);
+        cluster.nodes.getLast().stop();
+        cluster.time.pass(100_000);
+
+        assertThat(jobs())
+                .anyMatch(job ->
+                        job.cost().restarts() > 0 && job.activity().waitsFor().equals("cores for a task"));
+        assertThat(backlog().stalledJobs()).isZero();
     }
 
     @Test

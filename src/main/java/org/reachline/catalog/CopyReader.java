@@ -19,6 +19,9 @@ import org.reachline.platform.concurrent.ThreadPools;
 
 /** Tells a founder or an operator what this node holds, and lends a copy. For one thread. */
 final class CopyReader {
+    /** The one refusal that passes by itself. */
+    static final String STILL_CLOSING = "this member is still closing its copy";
+
     private static final Duration WAIT_FOR_STOP = Duration.ofSeconds(2);
     private static final Duration PAUSE = Duration.ofMillis(20);
     private static final Duration LENT_FOR = Duration.ofSeconds(10);
@@ -53,7 +56,7 @@ final class CopyReader {
         // has hung for long stand still.
 
         if (seat.isPledged() && runner.isAtWork()) {
-            throw new IOException("this member is still closing its copy");
+            throw new IOException(STILL_CLOSING);
         }
         List<Holding> found = running.isPresent()
                 ? List.of(new Holding(running.get().summary(), seat.roster().orElse(null), false))

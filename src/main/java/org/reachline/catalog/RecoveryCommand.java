@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -95,8 +96,7 @@ final class RecoveryCommand {
     private Recovery recover(Census census, Optional<Roster> newest, boolean mayStartEmpty)
             throws IOException, InterruptedException {
         Set<Peer> answering = census.answers().keySet();
-        Map<Peer, CatalogRequest.Read.Reply> replies = new CatalogRequest.Read(newest.orElse(null))
-                .sendToAll(transport, answering, READ_TIMEOUT, calls::noteFailure);
+        Map<Peer, CatalogRequest.Read.Reply> replies = read(answering, newest);
 
         Map<Peer, List<CopySummary>> copies =
                 Maps.transformValues(replies, reply -> Lists.transform(reply.copies(), Holding::copy));
@@ -172,6 +172,27 @@ final class RecoveryCommand {
                 group.members(),
                 false,
                 leftoversOf(answering, sources.keySet()));
+    }
+
+    /** A founding may just have closed the members. Those that are not done with that are asked again, unless their disks hang. */
+    private Map<Peer, CatalogRequest.Read.Reply> read(Set<Peer> answering, Optional<Roster> newest) {
+        Map<Peer, CatalogRequest.Read.Reply> replies = new HashMap<>();
+        Set<Peer> asked = answering;
+        for (Stopwatch time = AwakeClock.startWatch();
+                !asked.isEmpty() && time.elapsed().compareTo(READ_TIMEOUT) < 0; ) {
+            Set<Peer> closing = ConcurrentHashMap.newKeySet();
+            replies.putAll(new CatalogRequest.Read(newest.orElse(null))
+                    .sendToAll(transport, asked, READ_TIMEOUT, (node, failure) -> {
+                        calls.noteFailure(node, failure);
+                        if (String.valueOf(failure.getMessage()).contains(CopyReader.STILL_CLOSING)) {
+                            closing.add(node);
+                        }
+                    }));
+            asked = new CatalogRequest.Probe()
+                    .sendToAll(transport, closing, Census.TIMEOUT)
+                    .keySet();
+        }
+        return replies;
     }
 
     /** Returns the named members, as the best copy has them. A stand-in is only a source. */

@@ -8,6 +8,7 @@ import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,11 +18,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.FaultyDisks.Operation;
+import org.reachline.catalog.protocol.CatalogRequest;
 
 /** Members that a recovery has left out for their disks can write again before it is over. They serve no more. */
 class RecoveryRaceTest {
@@ -78,10 +81,16 @@ class RecoveryRaceTest {
             String survivor = group.leader();
             Path folder = group.folder(survivor);
             Catalog.Lead lead = await(() -> group.member(survivor).lead());
+            // The survivor's disk is more than its folder: the register of its marks lies beside that.
+            Predicate<Path> isOnOtherDisk = file -> group.except(survivor).stream()
+                    .anyMatch(other ->
+                            file.toString().startsWith(group.folder(other).toString()));
             Future<Recovery> recovery;
             try {
-                disks.hang((operation, file) -> holdsDraft(folder, file)
-                        || (operation == Operation.FORCE && !file.startsWith(folder) && !drafting.isDone()));
+                // The members may try a founding of their own first, whose draft is not the recovery's.
+                CatalogMember member = group.member(survivor);
+                disks.hang((operation, file) -> (member.listedMembers().size() == 1 && holdsDraft(folder, file))
+                        || (operation == Operation.FORCE && isOnOtherDisk.test(file) && !drafting.isDone()));
                 var _ = lead.write(Map.of("unacknowledged", "x".getBytes(UTF_8)), Set.of());
                 awaitTrue(() -> group.leads().isEmpty());
                 recovery = threads.submit(() -> group.admin().recover(List.of(), false));
@@ -94,6 +103,36 @@ class RecoveryRaceTest {
 
             assertThat(recovery.get().members()).containsExactly(peer(survivor));
             assertThat(group.leader()).isEqualTo(survivor);
+            assertThat(group.get("early")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aRecoveryWaitsForAMemberThatIsClosingItsCopy() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "kept");
+            group.awaitAllCaughtUp();
+            String survivor = group.leader();
+            Catalog.Lead lead = await(() -> group.member(survivor).lead());
+            Future<Recovery> recovery;
+            try {
+                disks.hang((operation, file) -> operation == Operation.FORCE
+                        && file.getFileName().toString().startsWith("log_")
+                        && !released.isDone());
+                var _ = lead.write(Map.of("unacknowledged", "x".getBytes(UTF_8)), Set.of());
+                group.except(survivor).forEach(group.network::leave);
+                awaitTrue(() -> group.leads().isEmpty());
+                // A founding does this, and is then given up.
+                var _ = new CatalogRequest.Close(
+                                1, await(() -> group.standing(survivor)).roster())
+                        .call(group.network.join("founder"), peer(survivor), Duration.ofMinutes(1));
+                recovery = threads.submit(() -> group.admin().recover(List.of(), false));
+                Thread.sleep(Duration.ofSeconds(8));
+            } finally {
+                released.complete(null);
+            }
+
+            assertThat(recovery.get().members()).containsExactly(peer(survivor));
             assertThat(group.get("early")).isEqualTo("kept");
         }
     }

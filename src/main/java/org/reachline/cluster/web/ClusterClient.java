@@ -46,8 +46,8 @@ import org.reachline.states.part.GraphSource;
  * Calls a cluster's API, on whichever catalog member answers. Thread-safe; calls block.
  *
  * <p>Any call throws {@link UnavailableException} once the cluster has stayed out of reach, and {@link
- * RefusedException} if the secret or the token is wrong. A call that names a job may throw {@link UnknownJobException}, or is
- * refused if the cluster has lost a job of which the {@link AcknowledgedJobs} know.
+ * RefusedException} if the secret or the token is wrong. A call that names a job may throw {@link UnknownJobException}, which
+ * {@linkplain UnknownJobException#isLost tells} if the cluster has lost a job of which the {@link AcknowledgedJobs} know.
  */
 public final class ClusterClient implements AutoCloseable {
     private static final String JOBS = ApiRoutes.ROOT + "/jobs";

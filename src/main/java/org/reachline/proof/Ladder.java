@@ -22,6 +22,7 @@ import org.reachline.model.ordering.DisjointSets;
 import org.reachline.proof.line.Boundaries;
 import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover;
+import org.reachline.proof.line.Lemmas;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.StationLine;
 import org.reachline.walk.WalkNets;
@@ -32,11 +33,12 @@ import org.reachline.walk.WalkNets;
  * question is open.
  */
 public final class Ladder implements Decider {
-    private static final long REFUTING_WORK = 10_000_000;
+    static final long REFUTING_WORK = 10_000_000;
 
     private final Decider beforeLargePasses;
     private final long refutingWork;
     private final long triflingWork;
+    private final boolean seeksBottoms;
 
     public Ladder() {
         this((_, _) -> {});
@@ -44,17 +46,19 @@ public final class Ladder implements Decider {
 
     /** @param beforeLargePasses runs once, whether or not those passes are needed. It may find a failure for less than they would spend. */
     public Ladder(Decider beforeLargePasses) {
-        this(beforeLargePasses, REFUTING_WORK, CoverRuns.TRIFLING_WORK);
+        this(beforeLargePasses, REFUTING_WORK, CoverRuns.TRIFLING_WORK, true);
     }
 
     /**
      * @param refutingWork the budget of a search for a real run, in moves. With none, a false claim climbs every rung.
      * @param triflingWork that of {@link CoverRuns}
+     * @param seeksBottoms without the {@link BottomProofs}, the covers must answer all questions about paths
      */
-    Ladder(Decider beforeLargePasses, long refutingWork, long triflingWork) {
+    Ladder(Decider beforeLargePasses, long refutingWork, long triflingWork, boolean seeksBottoms) {
         this.beforeLargePasses = beforeLargePasses;
         this.refutingWork = refutingWork;
         this.triflingWork = triflingWork;
+        this.seeksBottoms = seeksBottoms;
     }
 
     @Override
@@ -76,10 +80,10 @@ public final class Ladder implements Decider {
             }
             // A count must settle the transitions that the cheap passes leave in doubt, since most of those do fire.
             if (!board.isDecided() || (!effort.hasLemmas() && IdleTransitions.areRequired(board))) {
-                climb.get().pass(effort);
+                climb.get().pass(effort, seeksBottoms);
             }
             if (!board.isDecided() && effort != Effort.SLICES) {
-                ungrouped.get().ifPresent(other -> other.pass(effort));
+                ungrouped.get().ifPresent(other -> other.pass(effort, false));
             }
         }
     }
@@ -94,6 +98,7 @@ public final class Ladder implements Decider {
         private final SafetyProofs safety;
         private final TimeProofs time;
         private final List<PathGoal> pathGoals;
+        private final BottomProofs bottoms;
 
         Climb(Board board, StationLine line, CoverRuns runs, Resources resources, long refutingWork) {
             this.board = board;
@@ -113,6 +118,7 @@ public final class Ladder implements Decider {
             safety = new SafetyProofs(duties, line);
             time = new TimeProofs(board, line);
             pathGoals = PathGoals.of(board, line);
+            bottoms = new BottomProofs(board, line, time);
         }
 
         private static List<List<Integer>> joinedModes(StationLine line) {
@@ -126,7 +132,12 @@ public final class Ladder implements Decider {
                     .values());
         }
 
-        void pass(Effort effort) {
+        private Lemmas allLemmas() {
+            return clusters.stream().map(cluster -> cluster.lemmas).reduce(Lemmas.NONE, Lemmas::and);
+        }
+
+        /** @param seeksBottoms whether to try the {@link BottomProofs}, which do not depend on the stations */
+        void pass(Effort effort, boolean seeksBottoms) {
             // The first passes are cheap, and also settle warnings. The later ones may search on for minutes.
             PassWork work = new PassWork(resources, () -> effort.hasLemmas() && board.isDecided());
             assumptions.forEach(own -> work.add(() -> own.prove(effort)));
@@ -134,6 +145,9 @@ public final class Ladder implements Decider {
             beginSafety(effort, work);
             duties.postUnenteredModes();
             clusters.forEach(ModeCluster::reviewProgress);
+            if (seeksBottoms) {
+                work.add(() -> bottoms.prove(pathGoals, allLemmas(), effort, resources));
+            }
             WaitRounds waits = new WaitRounds(board, clusters, time, effort);
             waits.begin(work);
             Map<PathGoal, BitSet> known;

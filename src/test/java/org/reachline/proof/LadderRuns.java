@@ -11,21 +11,25 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.testing.Models;
 
-/** Runs the ladder by itself, without walks before it. */
+/** Runs the ladder by itself, without walks before it. It leaves out the bottom components, which would answer before the covers that are under test. */
 final class LadderRuns {
     private LadderRuns() {}
+
+    static Ladder onCovers() {
+        return new Ladder((_, _) -> {}, Ladder.REFUTING_WORK, CoverRuns.TRIFLING_WORK, false);
+    }
 
     static Board climb(String text) {
         return climb(ModelReader.parse(Models.sources(text)));
     }
 
     static Board climb(ParsedModel parsed) {
-        return climb(parsed, new Ladder());
+        return climb(parsed, onCovers());
     }
 
     /** Its searches use symmetry, however small they are. */
     static Board climbWithoutRefuting(ParsedModel parsed) {
-        return climb(parsed, new Ladder((_, _) -> {}, 0, 0));
+        return climb(parsed, new Ladder((_, _) -> {}, 0, 0, false));
     }
 
     private static Board climb(ParsedModel parsed, Ladder ladder) {

@@ -35,9 +35,13 @@ class OpenVerdictsTest {
     }
 
     private static List<Question> openIn(String text) {
+        return openIn(text, new Ladder());
+    }
+
+    private static List<Question> openIn(String text, Ladder ladder) {
         Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources(PaintShop.model(text)))));
         WalkDecider.FIRST.decide(board, Resources.of(1, 1 << 28));
-        new Ladder().decide(board, Resources.of(1, 4 << 20));
+        ladder.decide(board, Resources.of(1, 4 << 20));
         assertThat(board.hasFinding()).as("whether a requirement fails").isFalse();
         return board.open().stream().filter(board.questions()::isRequired).toList();
     }
@@ -87,10 +91,10 @@ class OpenVerdictsTest {
                 """ + ROW + "instance unloader : Unloader\n" + feeds(LAST, "unloader")
                 + "property delivers : live unloader.put_down }";
 
-        assertDecided(line, line.replace("booth7 : Booth", "booth7 : Oven"));
-        assertThat(openIn(line.replaceAll("(booth[567]) : Booth", "$1 : Oven")))
-                .as(OPEN)
-                .isEmpty();
+        for (String basic : List.of("7", "567")) {
+            String mixed = line.replaceAll("(booth[" + basic + "]) : Booth", "$1 : Oven");
+            assertThat(openIn(mixed, LadderRuns.onCovers())).as(OPEN).isEmpty();
+        }
     }
 
     @Test
@@ -149,7 +153,6 @@ class OpenVerdictsTest {
     }
 
     @Test
-    @KnownIssue(because = "no lemma says that a condition comes to stay", failsWith = OPEN)
     void aFeederThatSkipsItsTurnIsLive() {
         String line = """
                 module Carousel { input condition room, clear  output event dropped = drop  %s }

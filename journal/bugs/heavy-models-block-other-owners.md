@@ -1,8 +1,9 @@
-# Open: one owner's heavy models hold up another's
+# One owner's heavy models held up another's
 
-Found by a tester that is a model, who tried the room for large models.
+Found by a tester that is a model, who tried the room for large models. It was a regression of that room.
 
 - **How it showed:** on one node with `--memory 500m`, Ada had two lines of 70 stations open. Bob's small net with 130 kB of comments was still `preparing` after 40 s, with a time limit of 5 s. It ended once one of Ada's was cancelled.
-- **Cause:** by reading, Ada's weights passed both halves of the room, so nothing was left for an owner without a seat.
-- **Fix:** none yet. Capping each owner's weight in `LargeModels.hasRoomFor` is the first thing to try. The change that caused it stays, since before it such a night stalled the whole node and its catalog.
-- **Test:** `LargeModelsTest.norForModelsThatOutweighTheHeap`, marked as a known issue.
+- **Cause:** models are let in before they are weighed, so Ada's passed both halves of the room, and nothing was left for an owner without a seat.
+- **Fix:** each owner's weight counts up to the room at most (`ModelRoom`). The node and the leader share that rule. `OpenModels` of a local check stays apart: it has one owner, so it shares only one comparison with them.
+- **Test:** `LargeModelsTest.norForModelsThatOutweighTheHeap`.
+- **Limit:** two owners who each fill the room still keep a third out.

@@ -87,6 +87,11 @@ public interface TaskRunner {
                 .toList());
     }
 
+    /** Whether the job's tasks have had cores for so long. In a night they may mostly have waited. */
+    default boolean hasWorkedFor(Duration time) {
+        return true;
+    }
+
     /** Reads a clock that runs only while the cluster has no leader. That time counts towards no time limit. */
     default long leaderlessMillis() {
         return 0;

@@ -315,7 +315,9 @@ final class DecidingDriver implements Job {
 
     /** Most such counts are hopeless. They must not hold up deciders, least of all those that wait for the machine's memory. */
     private void countBesideSlowDeciders() {
-        if (!board.get().hasFinding() && !board.get().isDecided()) {
+        if (!runner.hasWorkedFor(patience.dividedBy(2))) {
+            after(patience.toMillis() / 2, this::countBesideSlowDeciders);
+        } else if (!board.get().hasFinding() && !board.get().isDecided()) {
             startCount(true);
         }
     }

@@ -311,6 +311,11 @@ public final class ClusterRunner implements TaskRunner {
     }
 
     @Override
+    public boolean hasWorkedFor(Duration time) {
+        return requests.cost().workingMillis() >= time.toMillis();
+    }
+
+    @Override
     public long leaderlessMillis() {
         return requests.leaderlessMillis();
     }

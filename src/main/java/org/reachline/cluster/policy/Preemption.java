@@ -50,7 +50,7 @@ final class Preemption {
 
     /**
      * Returns the tasks that must yield to a waiter now. One that holds most of the memory must. So must those that are
-     * far longer, or whose owner has far more cores, if they hold more than {@link Capacity#coresForLongTasks}.
+     * far longer, or whose owner has far more cores, if they hold more than {@link Capacity#coresForLongTasks}. An owner who has fewer cores than the waiter's keeps them.
      */
     static List<Grant> inTheWay(Grant waiter, List<Grant> grants, Capacity capacity) {
         if (waiter.demand.stateMillis() < PATIENCE_MILLIS) {
@@ -67,6 +67,7 @@ final class Preemption {
         boolean tooMany = Grant.coresOf(favoured) > capacity.coresForLongTasks();
         return favoured.stream()
                 .filter(grant -> grant.cores > 0 && (tooMany || grant.bulky))
+                .filter(grant -> grant.bulky || cores.count(grant.demand.owner()) >= cores.count(waiter.demand.owner()))
                 .toList();
     }
 

@@ -35,7 +35,7 @@ final class ScheduledJob {
     private static final long LASTING_COUNT_MILLIS = 3_000;
 
     /** A model with a finding often keeps its deciders at work until its driver cuts them off, which is after this long. */
-    private static final long FAULTY_MODEL_MILLIS = 60_000;
+    static final long FAULTY_MODEL_MILLIS = 60_000;
 
     /** Its driver lacks at most this much of its processor time, or a twentieth. */
     private static final long LEAST_TOLD_MILLIS = 1_000;
@@ -240,11 +240,18 @@ final class ScheduledJob {
     void noteVerdicts(VerdictsSoFar known) {
         verdicts = known;
         account.noteAdvance();
-        if (known.failed() > 0 && entry.job().options().verdictsOnly()) {
+        if (isFaulty()) {
             awaited.stream()
                     .filter(task -> task.spec.decides() && !task.spec.onlyWalks())
                     .forEach(task -> task.expectAtLeast(FAULTY_MODEL_MILLIS));
         }
+    }
+
+    /** Whether it wants only verdicts, and has a finding. */
+    boolean isFaulty() {
+        return verdicts != null
+                && verdicts.failed() > 0
+                && entry.job().options().verdictsOnly();
     }
 
     void noteNames(TaskSpec asked) {

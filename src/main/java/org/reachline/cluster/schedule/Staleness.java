@@ -22,7 +22,9 @@ final class Staleness {
     static int of(Run run) {
         AwaitedTask task = run.task;
         if (task.spec.decides()) {
-            return task.deciding.staleness(PATIENCE_FOR_VERDICTS_MILLIS);
+            // A faulty model is promised a minute for its other verdicts, and then ends.
+            boolean endsSoon = task.waiters.stream().anyMatch(ScheduledJob::isFaulty);
+            return task.deciding.staleness(endsSoon ? ScheduledJob.FAULTY_MODEL_MILLIS : PATIENCE_FOR_VERDICTS_MILLIS);
         }
         int least = Integer.MAX_VALUE;
         for (ScheduledJob job : task.waiters) {

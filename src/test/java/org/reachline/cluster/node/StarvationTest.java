@@ -18,7 +18,6 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.store.Cbor;
-import org.reachline.testing.KnownIssue;
 
 /** Every task and every owner gets a turn, whatever the others have queued. */
 class StarvationTest {
@@ -282,7 +281,6 @@ class StarvationTest {
     }
 
     @Test
-    @KnownIssue(because = "only a search can be suspended", failsWith = "the other owner's search")
     void workThatIsNoSearchYieldsToAnotherOwner() {
         Simulation cluster = Simulation.settled(2);
         IntStream.range(0, 7)

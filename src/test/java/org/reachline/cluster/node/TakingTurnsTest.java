@@ -3,15 +3,19 @@ package org.reachline.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.VerdictLog;
 import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.decide.Decisions;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
+import org.reachline.model.task.VerdictsSoFar;
 
 /** Work that gains nothing comes after untried work, whatever it is doing. All times are simulated. */
 class TakingTurnsTest {
@@ -40,6 +44,26 @@ class TakingTurnsTest {
         assertThat(cluster.attempts)
                 .filteredOn(attempt -> !attempt.resumedInPlace)
                 .hasSizeLessThan(100);
+    }
+
+    @Test
+    void aFaultyRevisionKeepsItsMinute() {
+        Simulation cluster = deciding(1, 1);
+        cluster.submit("ada", VERDICTS, List.of(proof(0, 50)));
+        cluster.time.pass(3_000);
+        cluster.nodes
+                .getFirst()
+                .lastDriver
+                .verdictLog()
+                .show(
+                        new VerdictsSoFar(0, 1, 9, List.of(), List.of("takt")),
+                        new VerdictLog.News(
+                                new Decisions(0, Map.of(), List.of(), Map.of(), Map.of(), 9, Map.of(), false, null),
+                                List.of()));
+        cluster.submit("ada", VERDICTS, List.of(proof(1, 50)));
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(attemptsAtFirst(cluster)).hasSize(1);
     }
 
     @Test

@@ -82,6 +82,9 @@ final class ModeCluster {
     /** All that the boundaries within a slice rest on. */
     private record Slice(StationLine line, BitSet stations, BitSet watched) {}
 
+    /** Clusters with the same stations and as many modes are mostly the products of one line, which differ only in their times. */
+    record Family(BitSet stations, int modeCount) {}
+
     /** A kind of query whose search has passed its budget on a rung. */
     private record Excess(Class<?> kind, Rung rung) {}
 
@@ -120,14 +123,14 @@ final class ModeCluster {
         return union;
     }
 
-    /**
-     * Has clusters with the same stations and as many modes take each other's word for what is too large. They are mostly the products of one line,
-     * which differ only in their times. Nothing else uses them meanwhile.
-     */
+    Family family() {
+        return new Family(graph.stations, modes.size());
+    }
+
+    /** Has the clusters of each family take each other's word for what is too large. Nothing else uses them meanwhile. */
     static void shareExcesses(List<ModeCluster> all) {
-        Map<List<?>, List<Excess>> shared = new HashMap<>();
-        all.forEach(cluster -> cluster.excesses =
-                shared.computeIfAbsent(List.of(cluster.graph.stations, cluster.modes.size()), _ -> cluster.excesses));
+        Map<Family, List<Excess>> shared = new HashMap<>();
+        all.forEach(cluster -> cluster.excesses = shared.computeIfAbsent(cluster.family(), _ -> cluster.excesses));
     }
 
     private Set<LineSwitch> findLoopingSwitches() {

@@ -36,10 +36,10 @@ import org.reachline.walk.WalkSequels;
 final class Refuter {
     static final String WORDS = "a search along a failed proof";
 
-    /** A cluster in which so many searches have passed their budget gets no more. */
+    /** Clusters of a family in which so many searches have passed their budget get no more. */
     private static final int MOST_SEARCHES_IN_VAIN = 2;
 
-    private final Multiset<List<Integer>> tooLarge = ConcurrentHashMultiset.create();
+    private final Multiset<ModeCluster.Family> tooLarge = ConcurrentHashMultiset.create();
 
     /** The budget of one search. */
     private final long mostWork;
@@ -125,14 +125,14 @@ final class Refuter {
     }
 
     private boolean isAffordable(ModeCluster cluster) {
-        return mostWork > 0 && tooLarge.count(cluster.modes) < MOST_SEARCHES_IN_VAIN;
+        return mostWork > 0 && tooLarge.count(cluster.family()) < MOST_SEARCHES_IN_VAIN;
     }
 
     private Optional<CoverRun> explore(
             ModeCluster cluster, Cover cover, Function<CoverSearch, Optional<CoverRun>> search) {
         Optional<Optional<CoverRun>> ended = runs.explore(cover.net(), mostWork, search.andThen(Optional::of));
         if (ended.isEmpty()) {
-            tooLarge.add(cluster.modes);
+            tooLarge.add(cluster.family());
         }
         return ended.flatMap(run -> run);
     }

@@ -128,11 +128,9 @@ final class SafetyProofs {
     private static List<Rung> narrowSlices(ModeCluster cluster, BitSet own, Effort effort) {
         UnaryOperator<Stream<BitSet>> grown =
                 slices -> slices.flatMap(slice -> withOneOf(cluster.graph.withNeighboursOf(slice), slice));
-        return rungsOn(
-                cluster,
-                own,
-                grown.apply(grown.apply(Stream.of(own))).distinct().limit(MOST_NARROW_SLICES),
-                effort);
+        // It has all or none, since a choice among them would depend on the order of the instances.
+        List<BitSet> all = grown.apply(grown.apply(Stream.of(own))).distinct().toList();
+        return all.size() > MOST_NARROW_SLICES ? List.of() : rungsOn(cluster, own, all.stream(), effort);
     }
 
     private static Stream<BitSet> withOneOf(BitSet others, BitSet slice) {

@@ -126,7 +126,9 @@ final class CoverGraph {
 
     BitSet factsOf(int marking) {
         BitSet own = new BitSet();
-        IntStream.range(0, factCount).filter(fact -> holds(fact, marking)).forEach(own::set);
+        for (int fact = 0; fact < factCount; fact++) {
+ own.set(fact, holds(fact, marking));
+ }
         return own;
     }
 

@@ -1,5 +1,8 @@
 package org.reachline.proof.cover;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -71,7 +74,15 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
                 new ArrayList<>(List.of(new History(new Label(Start.SEVERAL, new BitSet()), new BitSet())));
         private final Map<History, Integer> tags = new HashMap<>();
         private final Long2IntMap tagsAfterMoves = new Long2IntOpenHashMap();
-        private final List<BitSet> factsByMarking = new ArrayList<>();
+
+        /** Each set of facts that some marking has, its index in this list, and that index by marking. */
+        private final List<BitSet> factSets = new ArrayList<>();
+
+        private final Map<BitSet, Integer> factIndexes = new HashMap<>();
+        private final IntArrayList factsByMarking = new IntArrayList();
+
+        /** By the index of its facts and its tag. */
+        private final Long2ObjectMap<Phase> knownPhases = new Long2ObjectOpenHashMap<>();
 
         /** By mode, the greatest time in each phase, and the least and greatest of each kind of step. */
         private final List<Map<Phase, Integer>> stays = new ArrayList<>();
@@ -94,7 +105,20 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
         /** The label of the last visible step, and the events of the last that had any. */
         private record History(Label last, BitSet events) {}
 
-        private record Phase(BitSet facts, History history) {
+        /** There is one object for each, which is much quicker to hash than its parts. */
+        private static final class Phase {
+            final BitSet facts;
+            final History history;
+
+            Phase(BitSet facts, History history) {
+                this.facts = facts;
+                this.history = history;
+            }
+
+            BitSet facts() {
+                return facts;
+            }
+
             Label last() {
                 return history.last;
             }
@@ -118,16 +142,28 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
             });
         }
 
-        private BitSet factsOf(int marking) {
+        private int factsOf(int marking) {
             while (factsByMarking.size() <= marking) {
-                factsByMarking.add(graph.factsOf(factsByMarking.size()));
-                graph.meter.charge(SearchMeter.bytesOf(factsByMarking.getLast()));
+                graph.meter.charge(2 * Integer.BYTES);
+                int index = factIndexes.computeIfAbsent(graph.factsOf(factsByMarking.size()), facts -> {
+                    graph.meter.charge(SearchMeter.ENTRY_BYTES + SearchMeter.bytesOf(facts));
+                    factSets.add(facts);
+                    return factSets.size() - 1;
+                });
+                factsByMarking.add(index);
             }
-            return factsByMarking.get(marking);
+            return factsByMarking.getInt(marking);
         }
 
         private Phase phaseOf(int marking, int tag) {
-            return new Phase(factsOf(marking), histories.get(tag & ~RESTART));
+            long key = (long) factsOf(marking) << Integer.SIZE | (tag & ~RESTART);
+            Phase phase = knownPhases.get(key);
+            if (phase == null) {
+                graph.meter.charge(2 * SearchMeter.OBJECT_BYTES);
+                phase = new Phase(factSets.get(factsOf(marking)), histories.get(tag & ~RESTART));
+                knownPhases.put(key, phase);
+            }
+            return phase;
         }
 
         @Override
@@ -156,7 +192,7 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
                 return restarting.contains(phaseOf(source, tag)) ? tag | RESTART : tag;
             }
             if (isIdle(source, move, target)
-                    || (move.signals().isEmpty() && factsOf(source).equals(factsOf(target)))) {
+                    || (move.signals().isEmpty() && factsOf(source) == factsOf(target))) {
                 return tag;
             }
             return RESTART
@@ -185,8 +221,7 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
         private boolean isIdle(int source, CoverMove step, int target) {
             return step.ownStart() == Start.FORCED
                     && (step.restarts().previousSetBit(graph.net.placeCount() - 1) < 0
-                            || (step.signals().stream().allMatch(query.quietInputs::get)
-                                    && factsOf(source).equals(factsOf(target))));
+                            || (factsOf(source) == factsOf(target) && step.signals().stream().allMatch(query.quietInputs::get)));
         }
 
         private int tagAfter(History before, CoverMove step) {

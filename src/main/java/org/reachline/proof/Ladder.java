@@ -35,6 +35,9 @@ import org.reachline.walk.WalkNets;
 public final class Ladder implements Decider {
     static final long REFUTING_WORK = 10_000_000;
 
+    /** In stations. A longer line seldom fits the first budget for whole lines. */
+    private static final int SHORT_LINE = 16;
+
     private final Decider beforeLargePasses;
     private final long refutingWork;
     private final long triflingWork;
@@ -145,15 +148,23 @@ public final class Ladder implements Decider {
             beginSafety(effort, work);
             duties.postUnenteredModes();
             clusters.forEach(ModeCluster::reviewProgress);
-            if (seeksBottoms) {
-                work.add(() -> bottoms.prove(pathGoals, allLemmas(), effort, resources));
+            Runnable addBottoms = () -> {
+                if (seeksBottoms) {
+                    work.add(() -> bottoms.prove(pathGoals, allLemmas(), effort, resources));
+                }
+            };
+            // One search of a short line mostly answers all goals for less than the solver needs, and can be stored.
+            boolean isLineFirst = effort.compareTo(Effort.LINE) <= 0
+                    && clusters.stream().allMatch(cluster -> cluster.graph.stations.cardinality() <= SHORT_LINE);
+            if (!isLineFirst) {
+                addBottoms.run();
             }
             WaitRounds waits = new WaitRounds(board, clusters, time, effort);
             waits.begin(work);
             Map<PathGoal, BitSet> known;
             do {
                 known = winningEntries();
-                provePaths(known, effort, work);
+                provePaths(known, effort, work, isLineFirst && effort == Effort.LINE ? addBottoms : () -> {});
             } while (!known.equals(winningEntries()) && !board.isDecided());
             waits.end(work);
             duties.postUnenteredModes();
@@ -171,7 +182,7 @@ public final class Ladder implements Decider {
         }
 
         /** Also does the work that has been added before. */
-        private void provePaths(Map<PathGoal, BitSet> goals, Effort effort, PassWork work) {
+        private void provePaths(Map<PathGoal, BitSet> goals, Effort effort, PassWork work, Runnable afterLines) {
             List<PathProofs> paths = clusters.stream()
                     .map(cluster -> new PathProofs(cluster, goals, time, effort))
                     .toList();
@@ -181,7 +192,7 @@ public final class Ladder implements Decider {
             // A small line answers all goals for less than their slices cost. A large one may be too large, and the
             // largest mostly is.
             List<Runnable> order = switch (effort) {
-                case SLICES, LINE -> List.of(addLines, work::doAll, addSlices);
+                case SLICES, LINE -> List.of(addLines, work::doAll, afterLines, work::doAll, addSlices);
                 case LEMMAS, LARGE_LINE -> List.of(addLines, addSlices);
                 case ALL -> List.of(addSlices, addLines);
             };

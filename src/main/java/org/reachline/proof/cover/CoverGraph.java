@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Formula;
 import org.reachline.platform.failure.NoVerdictException;
@@ -127,8 +126,8 @@ final class CoverGraph {
     BitSet factsOf(int marking) {
         BitSet own = new BitSet();
         for (int fact = 0; fact < factCount; fact++) {
- own.set(fact, holds(fact, marking));
- }
+            own.set(fact, holds(fact, marking));
+        }
         return own;
     }
 

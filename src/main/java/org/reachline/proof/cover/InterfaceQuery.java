@@ -1,11 +1,11 @@
 package org.reachline.proof.cover;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.google.common.collect.Sets;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -191,8 +191,7 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
                         .forEach(place -> noteRestart(place, source, phaseOf(source, tag)));
                 return restarting.contains(phaseOf(source, tag)) ? tag | RESTART : tag;
             }
-            if (isIdle(source, move, target)
-                    || (move.signals().isEmpty() && factsOf(source) == factsOf(target))) {
+            if (isIdle(source, move, target) || (move.signals().isEmpty() && factsOf(source) == factsOf(target))) {
                 return tag;
             }
             return RESTART
@@ -221,7 +220,8 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
         private boolean isIdle(int source, CoverMove step, int target) {
             return step.ownStart() == Start.FORCED
                     && (step.restarts().previousSetBit(graph.net.placeCount() - 1) < 0
-                            || (factsOf(source) == factsOf(target) && step.signals().stream().allMatch(query.quietInputs::get)));
+                            || (factsOf(source) == factsOf(target)
+                                    && step.signals().stream().allMatch(query.quietInputs::get)));
         }
 
         private int tagAfter(History before, CoverMove step) {

@@ -6,7 +6,6 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -138,9 +137,11 @@ final class ModeCluster {
                 .flatMap(mode -> line.switchesFrom(mode).stream())
                 .filter(change -> change.declared().urgent())
                 .toList();
-        return urgent.isEmpty()
-                ? Set.of()
-                : new HashSet<>(new ZenoProof(line, List.of()).recurring(urgent, line.switches()));
+        return urgent.isEmpty() ? Set.of() : new ZenoProof(line, List.of()).catching(urgent);
+    }
+
+    boolean hasLoopingSwitches() {
+        return !loopingSwitches.get().isEmpty();
     }
 
     /** Returns the effort to spend on slices. The largest cost more than a line that fits, and show less. */

@@ -35,7 +35,7 @@ final class Rungs {
         return slices(exactOf(own), own, effort);
     }
 
-    private BitSet exactOf(BitSet own) {
+    BitSet exactOf(BitSet own) {
         return both(own, graph.composite).cardinality() > 1 ? without(own, graph.composite) : own;
     }
 
@@ -44,6 +44,12 @@ final class Rungs {
         Set<Rung> rungs = new LinkedHashSet<>();
         addSlice(union(exactOf(own), graph.counting), slice, own, effort, rungs);
         return List.copyOf(rungs);
+    }
+
+    /** Returns the rung of hulls for one slice, which has a question's own stations. */
+    Rung ofSlice(BitSet own, BitSet exact, BitSet slice, long mostWork) {
+        String words = own.cardinality() == 1 ? "its station" : "its stations";
+        return rung(words + (slice.equals(own) ? " alone" : " and the neighbours"), exact, slice, 1, mostWork);
     }
 
     /** In the later passes, a slice comes first with interfaces for its buffers, then with the exact copies of its station, and at last without any interface. */
@@ -69,13 +75,7 @@ final class Rungs {
     }
 
     private void addSlice(BitSet exact, BitSet slice, BitSet own, Effort effort, Set<Rung> rungs) {
-        String words = own.cardinality() == 1 ? "its station" : "its stations";
-        Rung rung = rung(
-                words + (slice.equals(own) ? " alone" : " and the neighbours"),
-                exact,
-                slice,
-                MANY_ZONES,
-                effort.sliceWork);
+        Rung rung = ofSlice(own, exact, slice, effort.sliceWork).withZones(MANY_ZONES);
         rungs.addAll(effort.hasLemmas() ? List.of(rung.withZones(1), rung) : List.of(rung, rung.withZones(1)));
     }
 

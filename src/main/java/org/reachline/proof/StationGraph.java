@@ -39,12 +39,16 @@ final class StationGraph {
 
     private final List<BitSet> drivers;
 
+    /** By station, those whose events make tokens in it out of nothing. */
+    private final List<BitSet> sources;
+
     private final List<Station> all;
 
     StationGraph(StationLine line, List<Integer> modes) {
         all = line.stations();
         reads = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         drivers = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
+        sources = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         modes.stream().map(line::mode).forEach(this::add);
         modes.stream()
                 .flatMap(mode -> line.switchesFrom(mode).stream())
@@ -92,7 +96,13 @@ final class StationGraph {
             mode.guards().get(index).forEachPart(part -> reads.get(station).or(part.stations()));
             transition.triggers().stream()
                     .flatMap(List::stream)
-                    .forEach(driver -> drivers.get(station).set(mode.stationOf()[driver]));
+                    .map(driver -> mode.stationOf()[driver])
+                    .forEach(sender -> {
+                        drivers.get(station).set(sender);
+                        if (transition.takes().isEmpty()) {
+                            sources.get(station).set(sender);
+                        }
+                    });
         }
     }
 
@@ -113,6 +123,11 @@ final class StationGraph {
 
     BitSet withDriversOf(BitSet some) {
         return with(some, drivers);
+    }
+
+    /** Without those, a slice has no end of markings. */
+    BitSet withSourcesOf(BitSet some) {
+        return with(some, sources);
     }
 
     BitSet withNeighboursOf(BitSet some) {

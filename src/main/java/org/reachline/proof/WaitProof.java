@@ -6,8 +6,9 @@ import static java.util.Comparator.nullsLast;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Functions;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -79,23 +80,14 @@ final class WaitProof {
     }
 
     void prove(Effort effort, TimeProofs time) {
-        if (properties.isEmpty()
-                || !time.rulesOutInstantLoops(
-                        cluster,
-                        cluster.modes,
-                        family::carries,
-                        family.fairness().rare())) {
+        if (!canBeProved(time)) {
             return;
         }
         List<Rung> rungs = Stream.concat(
                         slices(effort).stream(), cluster.rungs.lines(waits.stations(), effort).stream())
                 .toList();
         Runnable onRungs = () -> climb(rungs, effort, time, this::post);
-        Runnable piecewise = () -> {
-            provePartByPart(effort, time);
-            growSlice(effort);
-            post();
-        };
+        Runnable piecewise = () -> provePiecewise(effort, time);
         // A line that fits the first budget answers for less than the pieces would.
         List<Runnable> order = switch (effort) {
             case SLICES -> List.of(onRungs);
@@ -103,6 +95,23 @@ final class WaitProof {
             case LEMMAS, LARGE_LINE, ALL -> List.of(piecewise, onRungs);
         };
         order.forEach(Runnable::run);
+    }
+
+    boolean canBeProved(TimeProofs time) {
+        return !properties.isEmpty()
+                && time.rulesOutInstantLoops(
+                        cluster,
+                        cluster.modes,
+                        family::carries,
+                        family.fairness().rare());
+    }
+
+    /** Needs what {@link #canBeProved} shows. */
+    void provePiecewise(Effort effort, TimeProofs time) {
+        provePartByPart(effort, time);
+        post();
+        growSlice(effort);
+        post();
     }
 
     private List<Rung> slices(Effort effort) {
@@ -119,11 +128,11 @@ final class WaitProof {
             if (beginsWithHulls(rung)) {
                 bound(rung, 1, false);
             }
-            bound(rung, zonesInside(rung), false);
-            bound(rung, zonesInside(rung), true);
+            bound(rung, zonesInside(rung.mostZones()), false);
+            bound(rung, zonesInside(rung.mostZones()), true);
             // The later rungs keep many zones outside the waits too, which a large line cannot afford.
             if (effort == Effort.ALL && rung.mostZones() == 1 && cluster.isWholeLine(rung)) {
-                bound(rung, MORE_ZONES * zonesInside(rung), false);
+                bound(rung, MORE_ZONES * zonesInside(rung.mostZones()), false);
             }
             afterEach.run();
         }
@@ -131,8 +140,8 @@ final class WaitProof {
         afterEach.run();
     }
 
-    private static int zonesInside(Rung rung) {
-        return Math.max(ZONES_INSIDE, MORE_ZONES * rung.mostZones());
+    static int zonesInside(int zonesOutside) {
+        return Math.max(ZONES_INSIDE, MORE_ZONES * zonesOutside);
     }
 
     /** Proves the waits of each part of the trigger on slices of their own. A property needs all parts. */
@@ -160,19 +169,27 @@ final class WaitProof {
         }
     }
 
-    /** Adds one station after another to a slice: each time one that is waited for where a wait has lasted too long. */
     private void growSlice(Effort effort) {
-        BitSet own = waits.stations();
-        for (BitSet slice = own; !slice.equals(cluster.graph.stations); ) {
-            BitSet awaited = new BitSet();
-            cluster.rungs
-                    .onSlice(own, slice, cluster.onSlices(effort))
-                    .forEach(rung -> bound(rung, zonesInside(rung), false)
-                            .ifPresent(late -> awaited.or(late.awaitedStations())));
-            if (awaited.isEmpty()) {
-                return;
-            }
-            slice = cluster.graph.withClosestOf(awaited, slice);
+        List<Integer> left = open(this::lacksEnd);
+        if (left.isEmpty()) {
+            return;
+        }
+        Set<Integer> modes = cluster.modes.stream().filter(judgesOf(left)::test).collect(Collectors.toSet());
+        long work = cluster.onSlices(effort).sliceWork;
+        StayProofs stays = new StayProofs(
+                cluster,
+                waits,
+                modes,
+                Math.min(work, Effort.LARGE_LINE.sliceWork),
+                effort.hasLemmas() ? loosestLimit(left, false) : Claim.LeadsTo.NO_LIMIT);
+        GrowingSlice slice = new GrowingSlice(stays, waits.goal(), work);
+        for (int before = -1; !left.isEmpty() && left.size() != before; left = open(this::lacksEnd)) {
+            before = left.size();
+            List<Integer> judged = left;
+            slice.bound(
+                            (builder, clocks) -> waits.sidesIn(builder, judgesOf(judged), clocks.excused()),
+                            loosestLimit(judged, false))
+                    .ifPresent(bound -> judged.forEach(index -> noteLongest(index, bound)));
         }
     }
 
@@ -191,13 +208,12 @@ final class WaitProof {
                 .toList();
     }
 
-    /** Each round settles some of the properties, by a proof or by a real run that breaks it. Returns where the last proof has failed. */
-    private Optional<LateMarking> bound(Rung rung, int zonesInside, boolean lower) {
+    /** Each round settles some of the properties, by a proof or by a real run that breaks it. */
+    private void bound(Rung rung, int zonesInside, boolean lower) {
         IntPredicate lacks = lower ? this::lacksShortest : this::lacksEnd;
         // If the zones of one wait are too many, the hulls of another may still fit.
         Rung charged = beginsWithHulls(rung) && zonesInside > 1 ? rung.withZones(zonesInside) : rung;
         List<Integer> left = open(lacks);
-        Optional<LateMarking> late = Optional.empty();
         for (int before = -1; !left.isEmpty() && left.size() != before && cluster.mayFit(WaitQuery.class, charged); ) {
             before = left.size();
             List<Integer> judged = left;
@@ -206,20 +222,20 @@ final class WaitProof {
             CoverBuilder builder = cluster.newCover(rung, waits.reads);
             WaitQuery posed = query.apply(builder);
             Cover cover = builder.build();
-            Optional<WaitQuery.TimeBound> answer = cluster.ask(cover, posed, charged);
-            answer.ifPresent(bound -> {
-                if (bound.proved()) {
-                    judged.forEach(index -> note(index, bound.time(), lower, rung));
+            cluster.ask(cover, posed, charged).ifPresent(bound -> {
+                if (bound.proved() && lower) {
+                    judged.stream()
+                            .filter(index -> bound.time() >= claimOf(index).least())
+                            .forEach(index -> shortest.put(index, bound.time()));
+                } else if (bound.proved()) {
+                    judged.forEach(index -> noteLongest(index, new GrowingSlice.Bound(rung.words(), cover, bound)));
                 } else if (zonesInside > 1 && cluster.canGuideRuns(rung) && sought.add(List.of(judged, lower))) {
                     cluster.refuter.seek(
                             cluster, rung, waits.reads, other -> Functions.constant(query.apply(other))::apply);
                 }
             });
-            late = answer.filter(bound -> !bound.proved())
-                    .map(bound -> new LateMarking(cluster, rung, builder, cover, bound));
             left = open(lacks);
         }
-        return late;
     }
 
     private long loosestLimit(List<Integer> judged, boolean lower) {
@@ -234,11 +250,18 @@ final class WaitProof {
                         .orElseThrow();
     }
 
-    private void note(int property, long time, boolean lower, Rung rung) {
-        if (lower && time >= claimOf(property).least()) {
-            shortest.put(property, time);
-        } else if (!lower && time <= claimOf(property).limit()) {
-            ending.put(property, new Ruling.Passed(rung.words(), time, null));
+    /** A property's waits begin where it is judged, and go only where switches carry them. */
+    private void noteLongest(int property, GrowingSlice.Bound bound) {
+        Iterable<Integer> modes = Traverser.<Integer>forGraph(mode -> line.switchesFrom(mode).stream()
+                        .filter(family::carries)
+                        .map(LineSwitch::target)
+                        .toList())
+                .breadthFirst(cluster.modes.stream()
+                        .filter(claimOf(property).scope()::judges)
+                        .toList());
+        long time = Streams.stream(modes).mapToLong(bound::oldestIn).max().orElseThrow();
+        if (time <= claimOf(property).limit()) {
+            ending.put(property, new Ruling.Passed(bound.words(), time, null));
         }
     }
 
@@ -302,8 +325,10 @@ final class WaitProof {
 
     /** Waits begin only where some of the properties are judged. */
     private WaitSides sidesIn(CoverBuilder builder, List<Integer> judged) {
-        return waits.sidesIn(
-                builder,
-                mode -> judged.stream().anyMatch(index -> claimOf(index).scope().judges(mode)));
+        return waits.sidesIn(builder, judgesOf(judged));
+    }
+
+    private IntPredicate judgesOf(List<Integer> judged) {
+        return mode -> judged.stream().anyMatch(index -> claimOf(index).scope().judges(mode));
     }
 }

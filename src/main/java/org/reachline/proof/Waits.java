@@ -1,6 +1,8 @@
 package org.reachline.proof;
 
 import static java.util.Objects.requireNonNull;
+import static org.reachline.proof.StationGraph.both;
+import static org.reachline.proof.StationGraph.union;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import com.google.common.collect.Maps;
@@ -11,7 +13,9 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.reachline.model.Formula;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.proof.cover.Logic;
 import org.reachline.proof.cover.WaitSides;
 import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.CoverBuilder;
@@ -28,6 +32,7 @@ final class Waits {
     private final Side trigger;
     private final Side response;
     private final Fires wholeTrigger;
+    private final BitSet triggering;
 
     /** @param states by mode */
     private record Side(Map<Integer, LineCondition> states, Fires steps) {
@@ -56,6 +61,7 @@ final class Waits {
         this.trigger = trigger;
         this.response = response;
         this.wholeTrigger = wholeTrigger;
+        triggering = stationsOf(trigger);
         reads = new Reads(
                 Stream.of(trigger, response)
                         .flatMap(side -> side.states.values().stream())
@@ -107,8 +113,40 @@ final class Waits {
                 : Stream.of(condition);
     }
 
+    /** Its slice begins without the stations that only an {@code unless} reads, but for those that the others wait for. */
+    GrowingSlice.Goal goal() {
+        boolean hasSteps = !response.steps.isEmpty();
+        BitSet own = hasSteps
+                ? union(
+                        stationsOf(trigger),
+                        new Reads(List.of(), List.of(response.steps)).stations(cluster.line, cluster.modes))
+                : stations();
+        own.or(both(stations(), cluster.graph.withThoseReadBy(own)));
+        return new GrowingSlice.Goal(
+                own, new BitSet(), reads, response.steps, hasSteps ? _ -> LineCondition.constant(false) : response::in);
+    }
+
+    private BitSet stationsOf(Side side) {
+        return new Reads(List.copyOf(side.states.values()), List.of(side.steps)).stations(cluster.line, cluster.modes);
+    }
+
+    /** Returns the alternatives of the response that read other stations than the trigger. No wait is open while one of them holds. */
+    LineCondition excuseIn(int mode) {
+        return new LineCondition.Junction(
+                false,
+                alternativesOf(response.in(mode))
+                        .filter(one -> !one.readStations().isEmpty()
+                                && !one.readStations().intersects(triggering))
+                        .toList());
+    }
+
     /** @param judges the modes in which waits begin */
     WaitSides sidesIn(CoverBuilder builder, IntPredicate judges) {
+        return sidesIn(builder, judges, Logic.FALSE);
+    }
+
+    /** @param excused further markings of the cover that stand only for states with the excuse */
+    WaitSides sidesIn(CoverBuilder builder, IntPredicate judges, Formula excused) {
         if (!family.isLocal()) {
             builder.have(CoverBuilder.Switches.ALL);
         }
@@ -118,7 +156,7 @@ final class Waits {
         return new WaitSides(
                 builder.fact(begins, true),
                 family.beginsWithStep() ? builder.signal(trigger.steps).orElseThrow() : NONE,
-                builder.fact(response::in, false),
+                builder.fact(mode -> Logic.join(false, List.of(builder.surely(response.in(mode)), excused))),
                 builder.fact(response::in, true),
                 builder.signal(response.steps).orElseThrow(),
                 builder.fact(mode -> LineCondition.constant(isCycle(mode)), true),

@@ -65,11 +65,20 @@ final class ZenoProof {
         return Optional.of(new Fires(suspects));
     }
 
+    /** Returns those of some urgent switches that may catch a run. It then takes only such switches, for ever, so they form a loop of modes. */
+    Set<LineSwitch> catching(List<LineSwitch> urgent) {
+        List<LineSwitch> recurring = recurring(urgent, line.switches());
+        ListMultimap<Integer, LineSwitch> bySource = Multimaps.index(recurring, LineSwitch::source);
+        return StrongParts.of(graphOf(List.of(), recurring)).stream()
+                .flatMap(part -> leaving(part, bySource).stream().filter(change -> part.contains(change.target())))
+                .collect(toSet());
+    }
+
     /**
      * Returns those of some switches that may come again in the same instant, on a loop of some switches. One cannot if it waits for a station that
      * needs time to get there, and that it does not keep itself, or that none of the switches into its source keeps.
      */
-    List<LineSwitch> recurring(List<LineSwitch> some, List<LineSwitch> loop) {
+    private List<LineSwitch> recurring(List<LineSwitch> some, List<LineSwitch> loop) {
         ListMultimap<Integer, LineSwitch> byTarget = Multimaps.index(loop, LineSwitch::target);
         Starts onLoop = new Starts(byTarget.keySet());
         List<LineSwitch> recurring = new ArrayList<>();

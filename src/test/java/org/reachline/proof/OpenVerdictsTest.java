@@ -220,9 +220,6 @@ class OpenVerdictsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "an interface forgets whether its stand was filled before or during the process",
-            failsWith = OPEN)
     void aTaktIsProvedIfEachStationHasItsStandInItsOwnModule() {
         String line = """
                 module Stand { input event put, fetched  output condition bare = free  output condition painted = laden

@@ -135,7 +135,7 @@ final class ProofComparison {
         return board;
     }
 
-    private static void compareBounds(Ruling.Passed pass, Verdict verdict, String title) {
+    static void compareBounds(Ruling.Passed pass, Verdict verdict, String title) {
         if (pass.atMost() != null) {
             assertThat(verdict.value()).as(title).isLessThanOrEqualTo(BigInteger.valueOf(pass.atMost()));
         }

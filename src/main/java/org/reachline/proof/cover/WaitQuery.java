@@ -5,6 +5,8 @@ import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import com.google.common.primitives.Ints;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.reachline.model.ordering.DisjointSets;
 
 /**
  * Asks for a bound on the times of a {@code leads to}. The observer's clock runs from the oldest open wait's start for the longest time,
@@ -23,10 +25,11 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
     /** The time means nothing unless it is proved. A lower bound of {@link Long#MAX_VALUE} says that no response comes.
      *
+     * @param oldest for an upper bound that is proved, the greatest age of a wait in each mode, also of one that a switch carries there only to answer it
      * @param lateMode the mode of a marking in which a wait has passed an upper limit, or {@link CoverQuery#NONE}
      * @param lateTokens that marking
      */
-    public record TimeBound(boolean proved, long time, int lateMode, List<Integer> lateTokens) {}
+    public record TimeBound(boolean proved, long time, List<Integer> oldest, int lateMode, List<Integer> lateTokens) {}
 
     @Override
     public Class<TimeBound> answerType() {
@@ -39,10 +42,25 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
         Watch watch = shortest ? new ShortestWatch(this, graph) : new LongestWatch(this, graph);
         search.run(graph, watch);
         if (watch.late == NONE) {
-            return new TimeBound(watch.isProved(), watch.time, NONE, List.of());
+            return new TimeBound(
+                    watch.isProved(), watch.time, Ints.asList(inAllImages(watch.oldest, graph)), NONE, List.of());
         }
         CoverRun.Visit late = graph.visit(watch.late);
-        return new TimeBound(false, watch.time, late.mode(), Ints.asList(late.tokens()));
+        return new TimeBound(false, watch.time, List.of(), late.mode(), Ints.asList(late.tokens()));
+    }
+
+    /** A sorted marking also stands for those of the modes that swaps exchange its own with. */
+    private static int[] inAllImages(int[] oldest, CoverGraph graph) {
+        DisjointSets alike = new DisjointSets(oldest.length);
+        graph.symmetry.swaps.forEach(
+                swap -> IntStream.range(0, oldest.length).forEach(mode -> alike.join(mode, swap.modes()[mode])));
+        int[] byLeast = new int[oldest.length];
+        IntStream.range(0, oldest.length)
+                .forEach(mode ->
+                        byLeast[alike.leastWith(mode)] = Math.max(byLeast[alike.leastWith(mode)], oldest[mode]));
+        return IntStream.range(0, oldest.length)
+                .map(mode -> byLeast[alike.leastWith(mode)])
+                .toArray();
     }
 
     @Override
@@ -63,6 +81,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
         final WaitQuery query;
         final WaitSides sides;
         final CoverGraph graph;
+        final int[] oldest;
         long time;
         int late = NONE;
 
@@ -70,6 +89,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
             this.query = query;
             this.graph = graph;
             sides = query.sides;
+            oldest = new int[graph.net.modes().size()];
         }
 
         boolean isProved() {
@@ -119,12 +139,19 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
             if (move.mayLoop() && tag == OPEN && after == OPEN) {
                 urgentSwitches.putEdge(source, target);
             }
+            if (tag == OPEN && move.change() != null && sides.continues(move)) {
+                int mode = graph.mode(target);
+                oldest[mode] = Math.max(oldest[mode], OpenZones.highest(moments, rows, rows - 1));
+            }
         }
 
         @Override
         public void reached(int tag, int marking, int[] moments, int rows) {
             if (tag == OPEN) {
-                time = Math.max(time, OpenZones.highest(moments, rows, rows - 1));
+                int age = OpenZones.highest(moments, rows, rows - 1);
+                int mode = graph.mode(marking);
+                oldest[mode] = Math.max(oldest[mode], age);
+                time = Math.max(time, age);
                 late = late == NONE && hasSeenEnough() ? marking : late;
                 OpenZones.dropLowerBounds(moments, rows, rows - 1);
             }

@@ -49,6 +49,7 @@ public final class CoverBuilder {
     private final List<SurePath> surePaths = new ArrayList<>();
     private Switches wanted = Switches.KEEPING;
     private Predicate<LineSwitch> mayLoop = _ -> true;
+    private StayClocks stays;
     private boolean generous;
     private boolean apart;
     private IntPredicate timeDiverges = _ -> false;
@@ -76,6 +77,7 @@ public final class CoverBuilder {
         this.modes = modes;
         this.lemmas = lemmas;
         places = new CoverPlaces(line, exact, interfaces);
+        stays = new StayClocks(places, List.of(), _ -> true);
         places.inside.stream().forEach(station -> {
             for (int input = 0; input < plainBoundaries.get(station).inputs().size(); input++) {
                 ports.add(new Cover.Port(station, input));
@@ -98,8 +100,19 @@ public final class CoverBuilder {
 
     /** Adds the fact that a condition, which is given for each mode, may hold, or that it surely does. */
     public int fact(IntFunction<LineCondition> condition, boolean may) {
-        facts.add(mode -> places.bound(condition.apply(mode), may));
+        return fact(mode -> places.bound(condition.apply(mode), may));
+    }
+
+    /** Adds a fact that is given in the cover's own places. */
+    public int fact(IntFunction<Formula> byMode) {
+        facts.add(byMode);
         return facts.size() - 1;
+    }
+
+    /** Leaves out the runs that break some limits, which are proved with one excuse and over those switches. */
+    public StayClocks limitStays(List<StayLimit> limits, Predicate<LineSwitch> carries) {
+        stays = new StayClocks(places, limits, carries);
+        return stays;
     }
 
     /** Returns the cover's markings in which a condition surely holds. */
@@ -192,7 +205,7 @@ public final class CoverBuilder {
         Map<CoverMode, Integer> alike = new HashMap<>();
         Map<Integer, Integer> modeOf = new HashMap<>();
         for (int mode : modes) {
-            CoverMode own = modeOf(mode);
+            CoverMode own = stays.addTo(modeOf(mode), mode);
             int index = apart ? distinct.size() : alike.computeIfAbsent(own, _ -> distinct.size());
             if (index == distinct.size()) {
                 distinct.add(own);
@@ -205,7 +218,12 @@ public final class CoverBuilder {
                         && (wanted != Switches.ALL || mode == line.model().initial()))
                 .forEach(mode -> entries.set(requireNonNull(modeOf.get(mode))));
         CoverNet net = new CoverNet(
-                line.model().rules(), places.tokenLimits(generous), distinct, entries, switchesOf(modeOf), surePaths);
+                line.model().rules(),
+                stays.addTo(places.tokenLimits(generous)),
+                distinct,
+                entries,
+                switchesOf(modeOf),
+                surePaths);
         return new Cover(net, modeOf, ports);
     }
 
@@ -324,7 +342,8 @@ public final class CoverBuilder {
                 ? requireNonNull(modeOf.get(change.target()))
                 : CoverSwitch.EXIT;
         boolean loops = change.declared().urgent() && mayLoop.test(change);
-        boolean idle = target == CoverSwitch.EXIT || (target == source && !loops && places.isUnchangedBy(change));
+        boolean idle = target == CoverSwitch.EXIT
+                || (target == source && !loops && places.isUnchangedBy(change) && stays.areUnchangedBy(change));
         if (idle && wanted != Switches.WITH_EXITS) {
             return Optional.empty();
         }
@@ -337,8 +356,8 @@ public final class CoverBuilder {
                 target,
                 places.bound(change.guard(), true),
                 places.bound(change.guard(), false),
-                places.keptBy(change, false),
-                places.keptBy(change, true),
+                stays.addTo(places.keptBy(change, false), change),
+                stays.addTo(places.keptBy(change, true), change),
                 change.declared().urgent(),
                 loops,
                 ownMarks));

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.reachline.model.Formula;
 import org.reachline.proof.cover.Logic;
@@ -72,6 +73,19 @@ public sealed interface LineCondition {
         BitSet read = new BitSet();
         forEachPart(part -> read.or(part.stations()));
         return read;
+    }
+
+    /** Returns a formula that implies it, and that reads only some stations. */
+    default Formula surelyBy(IntPredicate known) {
+        return switch (this) {
+            case Part part -> part.stations().stream().allMatch(known) ? part.formula() : Logic.FALSE;
+            case Junction(boolean needsAll, List<LineCondition> operands) ->
+                Logic.join(
+                        needsAll,
+                        operands.stream()
+                                .map(operand -> operand.surelyBy(known))
+                                .toList());
+        };
     }
 
     default Formula whole() {

@@ -60,6 +60,7 @@ final class ModeTransitions {
         if (!may.equals(must)) {
             own.add(add(() -> standIn(real, Logic.and(may, Logic.not(must)), Origin.DOUBTFUL)));
             addDeadline(real, must);
+            addChoices(real);
         }
         standIns.put(real, own);
     }
@@ -83,6 +84,42 @@ final class ModeTransitions {
         if (!anyWay.equals(must) && !anyWay.equals(Logic.FALSE)) {
             add(() -> CoverTransition.deadline(takesOf(timed), anyWay));
         }
+    }
+
+    /** An arbiter serves a user that asks, and skips one that does not. So one of two such rivals is due at once, even if that user is missing. */
+    private void addChoices(int real) {
+        Transition one = mode.net().transitions().get(real);
+        if (!one.fallsDue() || !isInstant(one)) {
+            return;
+        }
+        for (int other : mode.transitionsOf().get(mode.stationOf()[real])) {
+            Transition rival = mode.net().transitions().get(other);
+            if (other > real
+                    && rival.fallsDue()
+                    && isInstant(rival)
+                    && rival.takes().stream().anyMatch(take -> takesAtLeast(one, take))) {
+                BitSet shared = mode.guards().get(real).readStations();
+                shared.and(mode.guards().get(other).readStations());
+                shared.andNot(places.inside);
+                Formula either = shared.isEmpty()
+                        ? Logic.FALSE
+                        : places.surelyWhateverIsMissing(
+                                Logic.join(false, List.of(surelyEnabled(real, shared), surelyEnabled(other, shared))));
+                if (!either.equals(Logic.FALSE)) {
+                    add(() -> CoverTransition.deadline(List.of(), either));
+                }
+            }
+        }
+    }
+
+    /** Returns where a transition is enabled, as far as that follows from the cover's stations and some more. */
+    private Formula surelyEnabled(int real, BitSet more) {
+        List<Formula> needs = new ArrayList<>(
+                List.of(mode.guards().get(real).surelyBy(station -> places.inside.get(station) || more.get(station))));
+        for (Take take : mode.net().transitions().get(real).takes()) {
+            needs.add(new Transition.Test(mode.linePlaces()[take.place()], take.weight(), true).formula());
+        }
+        return Logic.join(true, needs);
     }
 
     static boolean isInstant(Transition transition) {

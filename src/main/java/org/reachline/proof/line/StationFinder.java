@@ -17,7 +17,7 @@ import org.reachline.model.Model;
 
 /**
  * Chooses a model's stations: its top-level instances, but for one that is most of a mode, whose children take its place. If none of those is
- * composite, it takes their {@link ControlLoops}. Use once.
+ * composite, it takes their {@link ControlLoops}. {@link Stands} are stations too. Use once.
  */
 final class StationFinder {
     /** A composite instance with more than this share of some mode's places is no station. */
@@ -29,6 +29,7 @@ final class StationFinder {
     final List<List<Members>> members = new ArrayList<>();
 
     private final Set<String> opened = new HashSet<>();
+    private final Set<String> stands;
     private final Map<List<?>, Station> known = new HashMap<>();
 
     /** A station's places and transitions in one configuration. */
@@ -37,18 +38,25 @@ final class StationFinder {
     /** @param parts the basic instances with places */
     record Contents(List<Integer> places, List<Integer> transitions, List<Instance> parts) {
         static Contents of(Instance... instances) {
+            return without(Set.of(), instances);
+        }
+
+        /** Leaves out the inner instances with some paths. */
+        static Contents without(Set<String> paths, Instance... instances) {
             Contents all = new Contents(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-            List.of(instances).forEach(all::add);
+            List.of(instances).forEach(instance -> all.add(instance, paths));
             return all;
         }
 
-        private void add(Instance instance) {
+        private void add(Instance instance, Set<String> leftOut) {
             places.addAll(instance.places());
             transitions.addAll(instance.transitions());
             if (!instance.places().isEmpty()) {
                 parts.add(instance);
             }
-            instance.children().forEach(this::add);
+            instance.children().stream()
+                    .filter(child -> !leftOut.contains(child.path()))
+                    .forEach(child -> add(child, leftOut));
         }
 
         boolean isComposite() {
@@ -62,10 +70,13 @@ final class StationFinder {
         List<List<Instance>> tops = model.configurations().stream()
                 .map(net -> unopened(net.instances()).toList())
                 .toList();
+        stands = Stands.in(model, tops);
         boolean flat = tops.stream().flatMap(List::stream).map(Contents::of).noneMatch(Contents::isComposite);
         Function<Instance, Object> group = flat && grouping ? new ControlLoops(model, tops)::groupOf : Instance::path;
         for (Configuration net : model.configurations()) {
             members.add(tops.get(members.size()).stream()
+                    .flatMap(top -> Stream.concat(
+                            Stream.of(top), top.children().stream().filter(child -> stands.contains(child.path()))))
                     .collect(Collectors.groupingBy(group, LinkedHashMap::new, Collectors.toList()))
                     .values()
                     .stream()
@@ -97,7 +108,7 @@ final class StationFinder {
     private Members membersOf(List<Instance> instances, Configuration net) {
         Instance[] sorted =
                 instances.stream().sorted(Comparator.comparing(Instance::path)).toArray(Instance[]::new);
-        Contents own = Contents.of(sorted);
+        Contents own = Contents.without(stands, sorted);
         List<String> names = Stream.of(sorted).map(Instance::path).toList();
         List<?> identity = List.of(
                 names,

@@ -118,6 +118,11 @@ public final class StationLine {
         return LineCondition.of(Logic.replace(renumbered, test -> simplified(test, own)), this::stationOf);
     }
 
+    /** Takes a formula that is over the line's places already. */
+    public LineCondition conditionOver(Formula formula) {
+        return LineCondition.of(formula, this::stationOf);
+    }
+
     public int stationOf(int place) {
         return stationOfPlace[place];
     }

@@ -42,7 +42,7 @@ final class FormatVersionsTest {
             catalog.disk.CatalogFolder.ROSTER_VERSION | 2 e2c70d99e902 | catalog.protocol.Roster
             explore.coordinator.Pointer.VERSION | 3 d50d06c1d97a | explore.coordinator.Pointer explore.coordinator.Manifest explore.forward.SetEncoding \
                 explore.shard.BitCensus explore.untimed.BitSelection$Content
-            platform.store.EntryFormat.VERSION | 3 e2fc7c41ac2c | model.task.Outcome check.plan.KeptGraph check.plan.StoredLemmas$Value \
+            platform.store.EntryFormat.VERSION | 3 865f00970dd8 | model.task.Outcome check.plan.KeptGraph check.plan.StoredLemmas$Value \
                 check.plan.StoredVerdicts$Entries check.plan.TaskHistory$Entries states.part.GraphManifest \
                 check.plan.SavedCounts$Numbered check.plan.NarrowerClusters$Listing check.plan.SharedCount$Counted
             """)

@@ -63,7 +63,8 @@ final class ComposedWaits implements ForwardSets.Waits {
         TaskSet all = sets.get(ends);
         TaskSet passed = new TaskSet(task, _ -> Forest.EMPTY);
         try (WaitCone cone = new WaitCone(task, going, starts);
-                TaskSet met = cone.growUntil((mode, moments) -> forest.intersection(moments, all.in(mode)));
+                TaskSet met =
+                        cone.growUntil("among", (mode, moments) -> forest.intersection(moments, all.in(mode)), all);
                 FairCore core = new FairCore(sets, cone.moments(), waiting, moves, scope)) {
             Optional<Visit> last = met.isEmpty() ? core.addCycle(passed) : Optional.of(sets.paths.easiestOf(met));
             last.ifPresent(end -> cone.retrace(end, preimages, passed));
@@ -79,7 +80,7 @@ final class ComposedWaits implements ForwardSets.Waits {
         }
         try (TaskSet answered = answered();
                 WaitCone cone = new WaitCone(task, going, starts);
-                TaskSet ends = cone.growUntil((mode, moments) -> preimages.ending(mode, moments, answered))) {
+                TaskSet ends = untilAnswered(cone, answered)) {
             return ends.isEmpty() ? ReachableSets.Stays.TOO_LONG : cone.time();
         }
     }
@@ -90,12 +91,16 @@ final class ComposedWaits implements ForwardSets.Waits {
                 TaskSet passed = new TaskSet(task, _ -> Forest.EMPTY)) {
             if (!anyAnsweredAtOnce) {
                 try (WaitCone cone = new WaitCone(task, going, starts);
-                        TaskSet ends = cone.growUntil((mode, moments) -> preimages.ending(mode, moments, answered))) {
+                        TaskSet ends = untilAnswered(cone, answered)) {
                     cone.retrace(sets.paths.easiestOf(ends), preimages, passed);
                 }
             }
             return new ShortestLayers(sets, onlyStates(passed), answered, moves);
         }
+    }
+
+    private TaskSet untilAnswered(WaitCone cone, TaskSet answered) {
+        return cone.growUntil("ending in", (mode, moments) -> preimages.ending(mode, moments, answered), answered);
     }
 
     private TaskSet answered() {

@@ -61,6 +61,9 @@ final class CompositionAttempt {
 
     private boolean judgingLocksEarly;
 
+    /** The index of the claim that was last taken up, or -1 if it had a verdict and lacked only its trace. */
+    private int openClaim = -1;
+
     /** {@code poll} is called about every millisecond, and may block or throw. */
     CompositionAttempt(Workshop workshop, Consumer<CompositionAttempt> poll) {
         this(workshop, poll, CountSaver.none(), CountSharing.ALONE);
@@ -173,6 +176,7 @@ final class CompositionAttempt {
                 symbolic.forest.followWholeSets();
             }
             running = symbolic;
+            symbolic.bookmarks.keep(tuning.nearWitnessWork(), saver::wantsLoops, this::saveIfDue);
             Reachability reachability = new Reachability(symbolic, saver);
             restoration.load(symbolic, reachability);
             searching = reachability;
@@ -205,12 +209,14 @@ final class CompositionAttempt {
                 @Override
                 public void judging(ClaimAtHand claim, List<Verdict> soFar) {
                     judging = claim;
+                    forgetLoopsAfterVerdict(symbolic, soFar);
                     show(counted, soFar, untracedLocks);
                 }
 
                 @Override
                 public void judged(List<Verdict> known) {
                     judged = true;
+                    forgetLoopsAfterVerdict(symbolic, known);
                     show(counted, known, untracedLocks);
                     goals.findNear(tuning);
                     if (locksFirst && counted.outcome(known, Optional.empty()).missingPaths() > 0) {
@@ -265,6 +271,16 @@ final class CompositionAttempt {
                     List.copyOf(verdicts),
                     timeLocks.isPresent());
         }
+    }
+
+    /** The next composition is told of the verdict, and so needs nothing of the way to it. */
+    private void forgetLoopsAfterVerdict(SymbolicTask task, List<Verdict> soFar) {
+        if (openClaim >= 0 && !soFar.get(openClaim).equals(Verdict.UNDECIDED)) {
+            task.bookmarks.clear();
+        }
+        openClaim = judging != null && soFar.get(judging.number() - 1).equals(Verdict.UNDECIDED)
+                ? judging.number() - 1
+                : -1;
     }
 
     private void show(Counted counted, List<Verdict> verdicts, Optional<List<Witness>> timeLocks) {

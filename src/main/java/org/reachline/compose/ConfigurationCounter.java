@@ -3,6 +3,8 @@ package org.reachline.compose;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,14 +81,16 @@ final class ConfigurationCounter {
     }
 
     private void countEdges(int states) {
-        add(states, mode.dynamics().step());
-        task.leaving(mode).forEach(passage -> add(states, passage.guard()));
-        if (!mode.dynamics().timed()) {
-            return;
-        }
-        try (Forest.Root waiting = forest.hold(states)) {
-            IntBinaryOperator before = (_, value) -> value;
-            for (long delay = 1; waiting.get() != Forest.EMPTY; delay++) {
+        try (Forest.Root waiting = forest.hold(mode.dynamics().timed() ? states : Forest.EMPTY);
+                Bookmark bookmark = task.bookmarks.open(() -> "edges of " + mode.index())) {
+            long first =
+                    bookmark.earlier().map(place -> goOnFrom(place, waiting)).orElse(1L);
+            if (first == 1) {
+                add(states, mode.dynamics().step());
+                task.leaving(mode).forEach(passage -> add(states, passage.guard()));
+            }
+            IntBinaryOperator before = first == 1 ? (_, value) -> value : after(first - 1);
+            for (long delay = first; waiting.get() != Forest.EMPTY; delay++) {
                 IntBinaryOperator now = after(delay);
                 try (Relations scratch = new Relations(forest)) {
                     int able = task.images.image(
@@ -97,8 +101,29 @@ final class ConfigurationCounter {
                 }
                 before = now;
                 forest.tidy();
+                if (bookmark.isDue()) {
+                    mark(bookmark, waiting, delay + 1);
+                }
             }
+            bookmark.discard();
         }
+    }
+
+    private void mark(Bookmark bookmark, Forest.Root waiting, long nextDelay) {
+        List<BigInteger> numbers = new ArrayList<>(List.of(BigInteger.valueOf(nextDelay), edges));
+        Arrays.stream(fired.toLongArray()).mapToObj(BigInteger::valueOf).forEach(numbers::add);
+        bookmark.mark(List.of(any -> any.index() == mode.index() ? waiting.get() : Forest.EMPTY), numbers);
+    }
+
+    /** Returns the first delay whose edges are not counted. */
+    private long goOnFrom(Bookmark.Place place, Forest.Root waiting) {
+        waiting.set(place.in(0, mode));
+        edges = place.numbers().get(1);
+        fired.or(BitSet.valueOf(place.numbers().stream()
+                .skip(2)
+                .mapToLong(BigInteger::longValueExact)
+                .toArray()));
+        return place.numbers().getFirst().longValueExact();
     }
 
     /** A switch has one more target for each state in which the last unit of waiting changed what it keeps. */

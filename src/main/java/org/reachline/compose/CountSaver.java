@@ -1,11 +1,14 @@
 package org.reachline.compose;
 
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,9 @@ final class CountSaver {
 
     /** Whether each save so far has had room for the history. It only grows, so it is not tried again. */
     private boolean historyFits = true;
+
+    /** Whether the last save that had {@link Bookmarks} has had room for them. They are tried again only once something else is new. */
+    private boolean loopsFit = true;
 
     /**
      * Some moments of a configuration.
@@ -71,8 +77,12 @@ final class CountSaver {
         return sparedEdges;
     }
 
-    boolean isDue() {
-        return !savedAll && budget.wantsSavedCount();
+    boolean wantsLoops() {
+        return loopsFit && budget.wantsSavedCount();
+    }
+
+    boolean isDue(SymbolicTask task) {
+        return (!savedAll || (loopsFit && task.bookmarks.haveChanged())) && budget.wantsSavedCount();
     }
 
     /** Returns a configuration's saved counts, or else counts it and keeps that for the next save. */
@@ -96,19 +106,42 @@ final class CountSaver {
             Function<SymbolicConfiguration, Progress> progress,
             Optional<List<CountHistory.Known>> history,
             boolean complete) {
+        boolean onlyLoopsAreNew = savedAll;
         savedAll = complete;
+        List<ToIntFunction<SymbolicConfiguration>> sets = new ArrayList<>();
+        Loops loops = new Loops(task.bookmarks.describe(sets), sets);
+        if (onlyLoopsAreNew && sets.isEmpty()) {
+            return;
+        }
         budget.saveCount(() -> {
-            Optional<SavedCount> withHistory =
-                    history.filter(_ -> historyFits).flatMap(turns -> copy(task, progress, turns, complete));
-            historyFits = withHistory.isPresent();
-            return withHistory.or(() -> copy(task, progress, null, complete));
+            Optional<SavedCount> all = sets.isEmpty()
+                    ? Optional.empty()
+                    : copy(task, progress, history.filter(_ -> historyFits).orElse(null), loops, complete);
+            loopsFit = all.isPresent() || sets.isEmpty();
+            return all.or(() -> copyWithoutLoops(task, progress, history, complete));
         });
+    }
+
+    private record Loops(List<SavedCount.Loop> described, List<ToIntFunction<SymbolicConfiguration>> sets) {
+        static final Loops NONE = new Loops(List.of(), List.of());
+    }
+
+    private Optional<SavedCount> copyWithoutLoops(
+            SymbolicTask task,
+            Function<SymbolicConfiguration, Progress> progress,
+            Optional<List<CountHistory.Known>> history,
+            boolean complete) {
+        Optional<SavedCount> withHistory =
+                history.filter(_ -> historyFits).flatMap(turns -> copy(task, progress, turns, Loops.NONE, complete));
+        historyFits = withHistory.isPresent();
+        return withHistory.or(() -> copy(task, progress, null, Loops.NONE, complete));
     }
 
     private Optional<SavedCount> copy(
             SymbolicTask task,
             Function<SymbolicConfiguration, Progress> progress,
             @Nullable List<CountHistory.Known> history,
+            Loops loops,
             boolean complete) {
         MomentCopier copier = new MomentCopier(task.forest);
         Map<Integer, List<int[]>> levels = new TreeMap<>();
@@ -121,7 +154,10 @@ final class CountSaver {
                         .flatMap(List::stream)
                         .filter(turn -> turn.configuration() == mode.index())
                         .mapToInt(CountHistory.Known::moments);
-                copier.copy(mode, IntStream.concat(own.sets(), afterTurns).toArray())
+                IntStream ofLoops = loops.sets().stream().mapToInt(set -> set.applyAsInt(mode));
+                copier.copy(
+                                mode,
+                                Streams.concat(own.sets(), afterTurns, ofLoops).toArray())
                         .ifPresent(copy -> moments.put(mode.index(), copy));
             }
             if (copier.isFull()) {
@@ -132,6 +168,7 @@ final class CountSaver {
         List<Integer> turns = history == null
                 ? null
                 : history.stream().map(CountHistory.Known::configuration).toList();
-        return Optional.of(new SavedCount(order.get(), work, complete, levels, moments, turns, Map.copyOf(shares)));
+        return Optional.of(new SavedCount(
+                order.get(), work, complete, levels, moments, turns, Map.copyOf(shares), loops.described()));
     }
 }

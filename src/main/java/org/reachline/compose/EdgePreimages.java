@@ -8,6 +8,7 @@ import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.LabelledPaths;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
+import org.reachline.compose.diagram.TimeSaturation;
 import org.reachline.property.MoveFilter;
 
 /**
@@ -72,12 +73,13 @@ final class EdgePreimages implements AutoCloseable {
 
     /** Returns some moments, and all that wait into them. */
     TaskSet waitingInto(ToIntFunction<SymbolicConfiguration> ends) {
-        return closeUnderWaits(ends, (mode, later) -> unitBefore(mode, moments.in(mode), later));
+        return closeUnderWaits("waiting into", ends, (mode, later) -> unitBefore(mode, moments.in(mode), later));
     }
 
     /** Returns some moments, and all that they wait into. */
     TaskSet waitingFrom(TaskSet starts) {
         return closeUnderWaits(
+                "waiting from",
                 starts::in,
                 (mode, earlier) -> task.images.image(earlier, mode.dynamics().tick()));
     }
@@ -142,13 +144,25 @@ final class EdgePreimages implements AutoCloseable {
                         task,
                         mode -> forest.difference(
                                 candidates.in(mode), forest.difference(states.in(mode), through.in(mode))))) {
-            return somePath(through, goal, candidates, safe, _ -> Forest.EMPTY);
+            return task.bookmarks.find(
+                    Bookmark.name("some path", moves()),
+                    List.of(through, goal),
+                    bookmark -> somePath(through, goal, candidates, safe, _ -> Forest.EMPTY, bookmark));
         }
     }
 
     /** Returns some targets, and the moments of a set that lead to them within it. The last move may be a wait. */
     TaskSet momentsLeadingInto(TaskSet among, TaskSet targets) {
-        return somePath(among, targets, among, among, mode -> unitBefore(mode, among.in(mode), targets.in(mode)));
+        return task.bookmarks.find(
+                Bookmark.name("moments leading into", moves()),
+                List.of(among, targets),
+                bookmark -> somePath(
+                        among,
+                        targets,
+                        among,
+                        among,
+                        mode -> unitBefore(mode, among.in(mode), targets.in(mode)),
+                        bookmark));
     }
 
     private TaskSet somePath(
@@ -156,22 +170,31 @@ final class EdgePreimages implements AutoCloseable {
             TaskSet goal,
             TaskSet candidates,
             TaskSet safe,
-            ToIntFunction<SymbolicConfiguration> known) {
+            ToIntFunction<SymbolicConfiguration> known,
+            Bookmark bookmark) {
         TaskSet found = new TaskSet(task, goal::in);
-        try (TaskSet leading = new TaskSet(task, _ -> Forest.EMPTY)) {
+        try (TaskSet leading = new TaskSet(task, _ -> Forest.EMPTY);
+                TaskSet earlier = new TaskSet(task, _ -> Forest.EMPTY)) {
+            bookmark.earlier()
+                    .ifPresent(place -> task.modes.forEach(
+                            mode -> earlier.add(mode, forest.union(place.in(0, mode), place.in(1, mode)))));
             task.turns.backwardsFrom(index -> goal.in(index) != Forest.EMPTY).run((mode, _) -> {
                 boolean grew = false;
                 int left = forest.difference(candidates.in(mode), leading.in(mode));
                 int more = forest.union(known.applyAsInt(mode), actingInto(mode, left, found));
+                more = forest.union(more, earlier.in(mode));
+                earlier.root(mode).set(Forest.EMPTY);
                 while (leading.add(mode, more)) {
                     leading.add(
                             mode,
-                            new BackwardTimeSaturation(forest, actions.saturation(mode))
+                            new BackwardTimeSaturation(
+                                            forest, actions.saturation(mode), marking(bookmark, mode, leading, earlier))
                                     .close(
                                             safe.in(mode),
                                             forest.intersection(safe.in(mode), leading.in(mode)),
                                             mode.dynamics().tick()));
                     grew |= found.add(mode, forest.intersection(through.in(mode), leading.in(mode)));
+                    bookmark.markIfDue(List.of(leading, earlier));
                     forest.tidy();
                     left = forest.difference(candidates.in(mode), leading.in(mode));
                     more = forest.union(steppingInto(mode, left, found), unitBefore(mode, left, leading.in(mode)));
@@ -182,11 +205,37 @@ final class EdgePreimages implements AutoCloseable {
         return found;
     }
 
+    /** To make such a set takes work, so that is done only for a save. */
+    private TimeSaturation.Milestones marking(
+            Bookmark bookmark, SymbolicConfiguration mode, TaskSet leading, TaskSet earlier) {
+        return new TimeSaturation.Milestones() {
+            @Override
+            public boolean isDue() {
+                return bookmark.isDue() && task.bookmarks.areWanted();
+            }
+
+            @Override
+            public void add(int set) {
+                int more = forest.union(leading.in(mode), set);
+                bookmark.mark(
+                        List.of(any -> any.index() == mode.index() ? more : leading.in(any), earlier::in), List.of());
+            }
+        };
+    }
+
     TaskSet everyPath(TaskSet through, TaskSet goal) {
+        return task.bookmarks.find(
+                Bookmark.name("every path", moves()),
+                List.of(through, goal),
+                bookmark -> everyPath(through, goal, bookmark));
+    }
+
+    private TaskSet everyPath(TaskSet through, TaskSet goal, Bookmark bookmark) {
         TaskSet found = new TaskSet(task, goal::in);
         try (TaskSet open = new TaskSet(task, mode -> forest.difference(through.in(mode), goal.in(mode)));
                 TaskSet candidates = waitingFrom(open)) {
-            for (boolean grew = true; grew; ) {
+            bookmark.earlier().ifPresent(place -> place.copyTo(0, found, task));
+            for (boolean grew = true; grew; bookmark.markIfDue(List.of(found))) {
                 try (TaskSet outside = new TaskSet(task, mode -> forest.difference(states.in(mode), found.in(mode)));
                         TaskSet escaping = waitingInto(mode -> actingInto(mode, candidates.in(mode), outside))) {
                     grew = addAll(found, mode -> forest.difference(through.in(mode), escaping.in(mode)));
@@ -247,11 +296,27 @@ final class EdgePreimages implements AutoCloseable {
     }
 
     private TaskSet closeUnderWaits(
-            ToIntFunction<SymbolicConfiguration> starts, ToIntBiFunction<SymbolicConfiguration, Integer> neighbours) {
-        TaskSet found = new TaskSet(task, starts);
-        for (SymbolicConfiguration mode : task.modes) {
-            found.root(mode).set(task.closure(found.in(mode), latest -> neighbours.applyAsInt(mode, latest)));
+            String name,
+            ToIntFunction<SymbolicConfiguration> starts,
+            ToIntBiFunction<SymbolicConfiguration, Integer> neighbours) {
+        try (TaskSet latest = new TaskSet(task, starts)) {
+            return task.bookmarks.find(() -> name, List.of(latest), bookmark -> {
+                TaskSet found = new TaskSet(task, latest::in);
+                bookmark.earlier().ifPresent(place -> {
+                    place.copyTo(0, found, task);
+                    place.copyTo(1, latest, task);
+                });
+                for (SymbolicConfiguration mode : task.modes) {
+                    while (latest.in(mode) != Forest.EMPTY) {
+                        latest.root(mode)
+                                .set(forest.difference(neighbours.applyAsInt(mode, latest.in(mode)), found.in(mode)));
+                        found.add(mode, latest.in(mode));
+                        bookmark.markIfDue(List.of(found, latest));
+                        forest.tidy();
+                    }
+                }
+                return found;
+            });
         }
-        return found;
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntBiFunction;
@@ -38,7 +39,17 @@ final class FairCore implements AutoCloseable {
 
     /** Adds the moments of a cycle to a set and returns one, unless no cycle is left. It has no rare step, but may be unfair. If it gives up, it returns any moment that is left. */
     Optional<Visit> addCycle(TaskSet passed) {
-        while (!core.isEmpty()) {
+        try (Bookmark bookmark = going.open("core " + Lists.transform(fair, Fires::transitions), core)) {
+            bookmark.earlier().ifPresent(place -> {
+                place.copyTo(0, core, task);
+                fairRounds = place.number(0);
+            });
+            return addCycle(passed, bookmark);
+        }
+    }
+
+    private Optional<Visit> addCycle(TaskSet passed, Bookmark bookmark) {
+        for (; !core.isEmpty(); bookmark.markIfDue(List.of(core), fairRounds)) {
             if (fairRounds > MOST_FAIR_ROUNDS + 2 * fair.size()) {
                 return Optional.of(sets.paths.easiestOf(core));
             }

@@ -1,6 +1,7 @@
 package org.reachline.compose;
 
 import java.util.BitSet;
+import java.util.List;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.property.MoveFilter;
 import org.reachline.semantics.warning.InstantCycles;
@@ -50,9 +51,11 @@ final class InstantLoops {
     /** After n rounds, it has the states that n steps in a row lead to, with only switches between them. */
     private static boolean hasStepCycle(SymbolicTask task, EdgePreimages preimages) {
         MoveFilter instant = MoveFilter.ALL;
-        try (TaskSet left = new TaskSet(task, preimages.moments::in)) {
+        try (TaskSet left = new TaskSet(task, preimages.moments::in);
+                Bookmark bookmark = task.bookmarks.open(() -> "steps in a row")) {
+            bookmark.earlier().ifPresent(place -> place.copyTo(0, left, task));
             BitSet before = new BitSet();
-            for (boolean shrank = true; shrank && !left.isEmpty(); ) {
+            for (boolean shrank = true; shrank && !left.isEmpty(); bookmark.markIfDue(List.of(left))) {
                 BitSet entered = new BitSet();
                 task.modes.forEach(mode -> entered.set(mode.index(), left.in(mode) != Forest.EMPTY));
                 instant = entered.equals(before) ? instant : repeatable(task, entered);

@@ -188,7 +188,7 @@ final class Reachability {
 
     /** Saves all moments if that is due. It has run. */
     void saveIfDue() {
-        if (saver.isDue()) {
+        if (saver.isDue(task)) {
             save(this::soFar, true);
         }
     }
@@ -203,12 +203,12 @@ final class Reachability {
         return new TimeSaturation.Milestones() {
             @Override
             public boolean isDue() {
-                return saver.isDue() || ofHistory.isDue();
+                return saver.isDue(task) || ofHistory.isDue();
             }
 
             @Override
             public void add(int set, Supplier<List<Integer>> done) {
-                if (saver.isDue()) {
+                if (saver.isDue(task)) {
                     CountSaver.Progress own = new CountSaver.Progress(set, done.get());
                     save(any -> any.index() == mode.index() ? own : soFar(any), false);
                 }
@@ -354,9 +354,29 @@ final class Reachability {
         return true;
     }
 
+    /** With clocks, nearly all the work comes after this, and a save from here would lose what is known to be closed. */
+    private int closeUnderSteps(SymbolicConfiguration mode, int arriving) {
+        if (mode.dynamics().timed()) {
+            return mode.saturation().close(arriving);
+        }
+        return mode.saturation().close(arriving, new TimeSaturation.Milestones() {
+            @Override
+            public boolean isDue() {
+                return saver.isDue(task);
+            }
+
+            @Override
+            public void add(int set) {
+                int known = forest.union(forest.union(moments(mode), arriving), set);
+                CountSaver.Progress own = new CountSaver.Progress(known, List.of());
+                save(any -> any.index() == mode.index() ? own : soFar(any), false);
+            }
+        });
+    }
+
     /** Returns whether its moments grew. */
     private boolean extend(SymbolicConfiguration mode, Set<SymbolicSwitch> news) {
-        if (saver.isDue()) {
+        if (saver.isDue(task)) {
             save(this::soFar, false);
         }
         boolean resumed = resume(mode);
@@ -372,7 +392,7 @@ final class Reachability {
         if (milestones.isDue()) {
             milestones.add(forest.union(known, arriving));
         }
-        int instant = forest.union(known, mode.saturation().close(arriving));
+        int instant = forest.union(known, closeUnderSteps(mode, arriving));
         moments.root(mode)
                 .set(closures.get(mode.index())
                         .close(instant, known, mode.dynamics().tick()));

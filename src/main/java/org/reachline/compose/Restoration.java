@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.layout.KnownOrders;
 import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.Model;
@@ -125,6 +126,23 @@ final class Restoration {
         return shares;
     }
 
+    /** Takes their sets from the end of each configuration's. One without moments has no part of any. */
+    private static void restoreLoops(SymbolicTask task, SavedCount saved, Map<Integer, List<Integer>> sets) {
+        int count = SavedCount.Loop.setsOf(saved.loops());
+        Map<Integer, List<Integer>> parts = new HashMap<>();
+        sets.forEach((index, own) -> {
+            List<Integer> last = own.subList(own.size() - count, own.size());
+            parts.put(index, List.copyOf(last));
+            last.clear();
+        });
+        if (sets.size() == saved.moments().size()) {
+            List<Integer> none = Collections.nCopies(count, Forest.EMPTY);
+            task.bookmarks.restore(
+                    saved.loops(),
+                    position -> mode -> parts.getOrDefault(mode.index(), none).get(position));
+        }
+    }
+
     private static void load(SymbolicTask task, Reachability reachability, SavedCount saved) {
         Map<Integer, List<Integer>> sets = new LinkedHashMap<>();
         saved.moments().forEach((index, packed) -> {
@@ -134,6 +152,7 @@ final class Restoration {
                 sets.put(index, new ArrayList<>(Ints.asList(MomentCopier.load(task.forest, mode, packed, levels))));
             }
         });
+        restoreLoops(task, saved, sets);
         List<CountHistory.Known> history = new ArrayList<>();
         for (int index : requireNonNullElse(saved.turns(), List.<Integer>of()).reversed()) {
             if (sets.containsKey(index)) {

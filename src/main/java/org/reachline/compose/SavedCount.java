@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,10 @@ import org.reachline.model.task.Share;
  * @param complete whether those are all moments
  * @param levels for each configuration, the places of each level from the top down
  * @param moments for each configuration that has any: those, then their {@link CountSaver.Progress#doneParts}, and then what it had
- *     after each of its {@code turns}
+ *     after each of its {@code turns}, and last its part of each set of the {@code loops}
  * @param turns the configuration of each turn in the {@link CountHistory}, which far traces follow. Null if that is not saved.
  * @param shares the counts of the configurations whose states and edges are counted
+ * @param loops the {@link Bookmarks} of the work that follows a complete count
  */
 public record SavedCount(
         Order order,
@@ -25,7 +27,24 @@ public record SavedCount(
         Map<Integer, List<int[]>> levels,
         Map<Integer, PackedSets> moments,
         @Nullable List<Integer> turns,
-        Map<Integer, Share> shares) {
+        Map<Integer, Share> shares,
+        List<Loop> loops) {
+    /** A {@link Bookmark}, which names its sets by their positions. It has a {@code result} only if it has ended. */
+    public record Loop(
+            String name,
+            List<Integer> inputs,
+            List<Integer> variables,
+            List<BigInteger> numbers,
+            List<Integer> result,
+            List<Loop> inner) {
+        static int setsOf(List<Loop> loops) {
+            return loops.stream()
+                    .mapToInt(loop ->
+                            loop.inputs.size() + loop.variables.size() + loop.result.size() + setsOf(loop.inner))
+                    .sum();
+        }
+    }
+
     /**
      * The order of its levels.
      *

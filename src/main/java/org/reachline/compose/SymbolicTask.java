@@ -44,6 +44,7 @@ final class SymbolicTask {
     final List<SymbolicConfiguration> modes = new ArrayList<>();
     final List<SymbolicSwitch> passages = new ArrayList<>();
     final ConfigurationTurns turns;
+    final Bookmarks bookmarks;
 
     private final List<List<Integer>> switchesBySource;
     private final Supplier<PlaceLineages> lineages;
@@ -71,6 +72,7 @@ final class SymbolicTask {
             passages.add(new SymbolicSwitch(passages.size(), change.source(), change.target(), guard, carry));
         }
         turns = ConfigurationTurns.forwards(this);
+        bookmarks = new Bookmarks(this);
     }
 
     /** Returns a net on some levels, with the urgent switches of the configuration of this index. */

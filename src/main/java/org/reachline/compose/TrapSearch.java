@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -86,10 +87,24 @@ final class TrapSearch {
 
     /** Returns a trap that has all ends among some moments. The filter takes all steps. */
     private TaskSet among(ToIntFunction<SymbolicConfiguration> moments, MoveFilter moves) {
-        TaskSet left = lackingGoal(moments);
+        try (TaskSet first = lackingGoal(moments)) {
+            return task.bookmarks.find(
+                    Bookmark.name(
+                            "trap", moves, Bookmark.name("of", all.moves()).get(), steps.transitions()),
+                    List.of(first, open, goal),
+                    bookmark -> among(first, moves, bookmark));
+        }
+    }
+
+    private TaskSet among(TaskSet first, MoveFilter moves, Bookmark bookmark) {
+        TaskSet left = new TaskSet(task, first::in);
+        bookmark.earlier().ifPresent(place -> place.copyTo(0, left, task));
+        int done = bookmark.earlier().map(place -> place.number(0)).orElse(0);
         try (EdgePreimages preimages = all.taking(moves)) {
             MoveFilter known = moves;
-            for (int round = 0, idle = 0; round < MOST_ROUNDS && idle < MOST_IDLE_ROUNDS && !left.isEmpty(); round++) {
+            for (int round = done, idle = 0;
+                    round < MOST_ROUNDS && idle < MOST_IDLE_ROUNDS && !left.isEmpty();
+                    round++) {
                 if (idle > 0) {
                     dropLeaving(left, preimages, idle > 1);
                 }
@@ -103,6 +118,10 @@ final class TrapSearch {
                 if (idle == 0) {
                     task.modes.forEach(mode -> dropPassing(left, mode, possible, repeatable));
                 }
+                bookmark.markIfDue(List.of(left), round + 1);
+            }
+            if (done < MOST_ROUNDS) {
+                bookmark.mark(List.of(left::in), List.of(BigInteger.valueOf(MOST_ROUNDS)));
             }
             dropAllLeaving(left, preimages);
         }

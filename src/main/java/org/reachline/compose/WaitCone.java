@@ -1,5 +1,8 @@
 package org.reachline.compose;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.List;
 import java.util.function.ToIntBiFunction;
 import org.reachline.compose.diagram.Forest;
 
@@ -8,20 +11,37 @@ final class WaitCone implements AutoCloseable {
     private final SymbolicTask task;
     private final WaitingMoves going;
     private final TaskSet starts;
-    private final Layers layers;
+    private Layers layers;
+
+    /** The layers before this index were passed by an earlier composition, and are not held. */
+    private int skipped;
 
     WaitCone(SymbolicTask task, WaitingMoves going, TaskSet starts) {
         this.task = task;
         this.going = going;
         this.starts = starts;
         layers = new Layers(task);
-        layers.add(going.atOnce(starts));
     }
 
-    /** Adds layers until a choice finds some of their moments, and returns those. If there are none, the cone is then whole. */
-    TaskSet growUntil(ToIntBiFunction<SymbolicConfiguration, Integer> choice) {
+    /**
+     * Adds layers until a choice finds some of their moments, and returns those. If there are none, the cone is then whole. It is called once, and first.
+     *
+     * @param kind tells, with the sets that it {@code reads}, what the choice is
+     */
+    TaskSet growUntil(String kind, ToIntBiFunction<SymbolicConfiguration, Integer> choice, TaskSet... reads) {
+        try (Bookmark bookmark = going.open("cone until " + kind, starts, reads)) {
+            skipped = bookmark.earlier().map(place -> place.number(0)).orElse(0);
+            layers.add(bookmark.earlier()
+                    .map(place -> new TaskSet(task, place.sets().getFirst()))
+                    .orElseGet(() -> going.atOnce(starts)));
+            return growUntil(choice, bookmark);
+        }
+    }
+
+    private TaskSet growUntil(ToIntBiFunction<SymbolicConfiguration, Integer> choice, Bookmark bookmark) {
         while (true) {
             TaskSet last = moments();
+            bookmark.markIfDue(List.of(last), time());
             TaskSet found = new TaskSet(
                     task,
                     mode -> last.in(mode) == Forest.EMPTY ? Forest.EMPTY : choice.applyAsInt(mode, last.in(mode)));
@@ -45,7 +65,7 @@ final class WaitCone implements AutoCloseable {
     }
 
     TaskSet whole() {
-        growUntil((_, _) -> Forest.EMPTY).close();
+        growUntil("whole", (_, _) -> Forest.EMPTY).close();
         return moments();
     }
 
@@ -54,12 +74,26 @@ final class WaitCone implements AutoCloseable {
     }
 
     int time() {
-        return layers.size() - 1;
+        return skipped + layers.size() - 1;
     }
 
     /** Adds the moments of a quickest way to one of the cone's to a set. */
     void retrace(Visit end, EdgePreimages preimages, TaskSet passed) {
+        if (skipped > 0) {
+            growAnew();
+        }
         new WaitRetracer(task, preimages, starts, layers, passed).retrace(end, layers.firstWith(end, 0));
+    }
+
+    private void growAnew() {
+        int time = time();
+        layers.close();
+        layers = new Layers(task);
+        skipped = 0;
+        layers.add(going.atOnce(starts));
+        while (time() < time) {
+            checkState(grow(), "a saved cone has too many layers");
+        }
     }
 
     @Override

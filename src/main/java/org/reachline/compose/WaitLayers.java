@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.List;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.property.ClaimTurn;
 
@@ -23,11 +24,19 @@ final class WaitLayers implements AutoCloseable {
     private final Layers layers;
     private boolean rests;
 
+    /** The layers before this index were passed by an earlier composition, and are not held. */
+    private int skipped;
+
     /** The index of a layer whose moments all come again in later ones, so that each lies on or after a cycle. */
     private int recurring = -1;
 
     /** {@code going} and {@code preimages} take the moves that continue a wait. */
     WaitLayers(ComposedSets sets, TaskSet starts, WaitingMoves going, EdgePreimages preimages) {
+        this(sets, starts, going, preimages, false);
+    }
+
+    private WaitLayers(
+            ComposedSets sets, TaskSet starts, WaitingMoves going, EdgePreimages preimages, boolean holdsAll) {
         this.sets = sets;
         this.starts = starts;
         this.going = going;
@@ -35,12 +44,25 @@ final class WaitLayers implements AutoCloseable {
         task = sets.task;
         forest = task.forest;
         layers = new Layers(task);
-        int anchor = 0;
-        try (TaskSet unseen = new TaskSet(task, _ -> Forest.EMPTY)) {
-            for (boolean goesOn = addUnlessEmpty(going.atOnce(starts)); goesOn; ) {
-                ClaimTurn.payForUnitOfTime(this::close);
+        try (TaskSet unseen = new TaskSet(task, _ -> Forest.EMPTY);
+                Bookmark bookmark = going.open(holdsAll ? "all layers" : "layers", starts)) {
+            Bookmark.Place place = holdsAll ? null : bookmark.earlier().orElse(null);
+            int anchor = 0;
+            if (place != null) {
+                place.copyTo(1, unseen, task);
+                skipped = place.number(0);
+                anchor = place.number(1);
+            }
+            TaskSet first = place == null
+                    ? going.atOnce(starts)
+                    : new TaskSet(task, place.sets().getFirst());
+            for (boolean goesOn = addUnlessEmpty(first); goesOn; ) {
                 TaskSet last = layers.getLast();
-                int index = layers.size() - 1;
+                int index = skipped + layers.size() - 1;
+                if (!holdsAll) {
+                    bookmark.markIfDue(List.of(last, unseen), index, anchor);
+                }
+                ClaimTurn.payForUnitOfTime(this::close);
                 unseen.removeAll(last);
                 rests = last.meets(sets.resting());
                 if (anchor > 0 && unseen.isEmpty()) {
@@ -68,7 +90,7 @@ final class WaitLayers implements AutoCloseable {
     }
 
     long longest() {
-        return Math.max(0, layers.size() - 1);
+        return Math.max(0, skipped + layers.size() - 1);
     }
 
     /**
@@ -76,9 +98,14 @@ final class WaitLayers implements AutoCloseable {
      * a path to any of the starts that lead to the last layer, and follows the waits of that one.
      */
     TaskSet worst() {
+        if (skipped > 0) {
+            try (WaitLayers whole = new WaitLayers(sets, starts, going, preimages, true)) {
+                return whole.worst();
+            }
+        }
         try (TaskSet lasting = startsLeadingToEnds();
                 TaskSet near = sets.paths.nearestOf(lasting);
-                WaitLayers own = new WaitLayers(sets, near, going, preimages)) {
+                WaitLayers own = new WaitLayers(sets, near, going, preimages, true)) {
             return (own.mayLast() == mayLast() && !near.isEmpty() ? own : this).retraced();
         }
     }

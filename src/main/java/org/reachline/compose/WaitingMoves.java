@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
@@ -36,6 +37,15 @@ final class WaitingMoves implements AutoCloseable {
     /** Returns those of some moments that wait. It does not tidy the forest. */
     int waiting(SymbolicConfiguration mode, int among) {
         return among == Forest.EMPTY ? among : task.images.image(among, filter(mode));
+    }
+
+    /** Opens the bookmark of a loop that follows these moves from some starts. What it finds may also depend on further sets. */
+    Bookmark open(String kind, TaskSet starts, TaskSet... further) {
+        try (TaskSet all = new TaskSet(task, mode -> waiting(mode, moments.in(mode)))) {
+            return task.bookmarks.open(
+                    Bookmark.name(kind, actions.filter),
+                    Stream.concat(Stream.of(starts, all), Stream.of(further)).toArray(TaskSet[]::new));
+        }
     }
 
     /** Returns some waiting moments, and all that they lead to in no time. */

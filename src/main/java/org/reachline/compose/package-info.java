@@ -13,6 +13,7 @@
  *   <li>That set also holds the <i>moments</i> that pass while waiting. Only those that a step or a switch leads to
  *       count as states, and edges are counted for each delay in turn.
  *   <li>{@code ComposedSets} judges properties and time locks, and {@code ComposedWitnessSearch} finds paths.
+ *   <li>{@code CountSaver} lets another node go on: from the moments so far, and then from the {@code Bookmarks} of the long loops.
  * </ol>
  *
  * <p>Going backwards one edge a round can cost many times the count. So a {@code leads to}, or an {@code AF} or

@@ -24,7 +24,6 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Store;
 import org.reachline.testing.Dice;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.RandomClaims;
@@ -129,7 +128,6 @@ class SavedCountTest {
     }
 
     @Test
-    @KnownIssue(because = "a plain net has no milestones", failsWith = "counts that were saved on the way")
     void theCountOfAPlainNetIsSavedBeforeItIsComplete() {
         Task task = Task.of(Models.parse("""
                 module Loop { place waiting[0] = 6
@@ -157,8 +155,8 @@ class SavedCountTest {
         Map<Integer, Share> marked = Maps.transformValues(
                 last.shares(),
                 share -> new Share(share.states(), BigInteger.TEN, share.neverFired(), share.switchOnly()));
-        SavedCount altered =
-                new SavedCount(last.order(), last.work(), true, last.levels(), last.moments(), last.turns(), marked);
+        SavedCount altered = new SavedCount(
+                last.order(), last.work(), true, last.levels(), last.moments(), last.turns(), marked, List.of());
 
         assertThat(composer.compose(task, new Saving(Optional.of(altered), 1))
                         .outcome()
@@ -198,22 +196,19 @@ class SavedCountTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a configuration's edges are saved only once all are counted",
-            failsWith = "an answer within ten lives")
     void aCompositionEndsThoughTheEdgesOfOneModeOutlastEachLife() {
         Task task = Task.of(Models.parse(LineText.alone(Family.TRANSFER.design("Line", 1e6, 2))));
         ShortLife calm = new ShortLife(Optional.empty(), Long.MAX_VALUE);
-        composer.compose(task, calm);
-        assertThat(calm.longestUnsavedPolls).isGreaterThan(3);
+        Outcome whole = composer.compose(task, calm).outcome();
+        assertThat(calm.pollsForEdges).isGreaterThan(3);
 
         Optional<SavedCount> saved =
                 calm.counts.stream().filter(SavedCount::complete).findFirst();
         boolean answered = false;
         for (int lives = 0; lives < 10 && !answered; lives++) {
-            ShortLife life = new ShortLife(saved, calm.longestUnsavedPolls / 2);
+            ShortLife life = new ShortLife(saved, calm.pollsForEdges / 2);
             try {
-                composer.compose(task, life);
+                assertThat(composer.compose(task, life).outcome().shares()).isEqualTo(whole.shares());
                 answered = true;
             } catch (CancellationException _) {
                 saved = life.counts.isEmpty() ? saved : Optional.of(life.counts.getLast());
@@ -223,12 +218,15 @@ class SavedCountTest {
         assertThat(answered).as("an answer within ten lives").isTrue();
     }
 
-    /** Once it has all states, it saves at every chance, and is killed after so many polls. */
+    /** Once it has all states, it saves at every chance, and is killed after so many polls, unless it has shown its counts by then. */
     private static final class ShortLife extends Saving {
-        long longestUnsavedPolls;
+        /** The longest that the edges of one configuration have taken. */
+        long pollsForEdges;
+
         private final long mostPolls;
         private long polls;
         private long savedAtPolls;
+        private boolean shown;
 
         ShortLife(Optional<SavedCount> earlier, long mostPolls) {
             super(earlier, Integer.MAX_VALUE);
@@ -237,22 +235,30 @@ class SavedCountTest {
 
         @Override
         public void poll(long statesKnown) {
-            if (counted && ++polls > mostPolls) {
+            if (counted && !shown && ++polls > mostPolls) {
                 throw new CancellationException();
             }
         }
 
         @Override
+        public void interim(Outcome outcome, List<ComponentUse> components) {
+            shown = true;
+        }
+
+        @Override
         public void saveCount(Supplier<Optional<SavedCount>> copy) {
             super.saveCount(copy);
-            longestUnsavedPolls = Math.max(longestUnsavedPolls, polls - savedAtPolls);
-            savedAtPolls = polls;
+            if (counts.getLast().loops().isEmpty()) {
+                pollsForEdges = Math.max(pollsForEdges, polls - savedAtPolls);
+                savedAtPolls = polls;
+            }
         }
     }
 
     private static int doneParts(SavedCount count, int configuration) {
         return requireNonNull(count.moments().get(configuration)).roots().length
                 - 1
+                - SavedCount.Loop.setsOf(count.loops())
                 - Collections.frequency(requireNonNull(count.turns()), configuration);
     }
 

@@ -21,7 +21,7 @@ import org.reachline.platform.store.StoreUnreachableException;
  */
 final class SavedCounts {
     private static final String WHAT = "a saved composition";
-    private static final byte[] KIND = "count 3 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] KIND = "count 4 ".getBytes(StandardCharsets.US_ASCII);
     private static final int SLOTS = 4;
 
     /** Has the number of searches for traces that have begun and not ended. */

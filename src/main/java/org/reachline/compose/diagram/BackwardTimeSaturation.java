@@ -1,5 +1,8 @@
 package org.reachline.compose.diagram;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Closes sets backwards under steps and under a tick, within a set. If steps can leave that set, it may miss some vectors. As in {@link TimeSaturation},
  * wherever the tick leaves the upper levels as they are, the lower ones are closed under it first, for all time at once.
@@ -8,7 +11,16 @@ public final class BackwardTimeSaturation {
     private final Forest forest;
     private final Saturation steps;
 
-    public BackwardTimeSaturation(Forest forest, Saturation steps) {
+    private final TimeSaturation.Milestones milestones;
+
+    /** From the top down, the nodes that are being closed, each with the value below which the next one lies. */
+    private final List<Frame> frames = new ArrayList<>();
+
+    private record Frame(NodeBuilder node, int value) {}
+
+    /** Each vector of a milestone leads to the targets. */
+    public BackwardTimeSaturation(Forest forest, Saturation steps, TimeSaturation.Milestones milestones) {
+        this.milestones = milestones;
         this.forest = forest;
         this.steps = steps;
     }
@@ -55,6 +67,16 @@ public final class BackwardTimeSaturation {
         }
     }
 
+    private void showIfDue() {
+        if (milestones.isDue()) {
+            int known = frames.getLast().node.child(frames.getLast().value);
+            for (Frame frame : frames.reversed()) {
+                known = forest.copy(frame.node, frame.value, known);
+            }
+            milestones.add(known);
+        }
+    }
+
     /** Values are numbered as they are found, so going down through them follows most waits to their start in one pass. */
     private boolean tickBack(
             Forest.Root within, NodeBuilder result, Relation tick, ClosedSources ticking, SaturationScope scope) {
@@ -65,10 +87,15 @@ public final class BackwardTimeSaturation {
             int below = forest.nodes.child(within.get(), index);
             Arc wait = tick.arcs(value);
             if (wait != Arc.END && result.child(value) != below && result.child(wait.target) != Forest.EMPTY) {
+                frames.add(new Frame(result, value));
                 int earlier = wait.target == value
                         ? close(below, result.child(value), wait.below, scope.below(value))
                         : ticking.follow(value, below, result.child(wait.target));
-                grew |= result.add(value, earlier);
+                if (result.add(value, earlier)) {
+                    grew = true;
+                    showIfDue();
+                }
+                frames.removeLast();
                 forest.tidy();
             }
         }

@@ -70,6 +70,7 @@ final class ClosedImage {
     /** Adds to a node all that the relation makes of one edge, and queues the values that grow: all, or those that can move. */
     void addTo(NodeBuilder result, int value, int child, boolean queuesAll) {
         for (Branch branch = branches(value); branch != END; branch = branch.next) {
+            result.awaited = branch.target;
             if (result.add(branch.target, follow(branch, value, child)) && (branch.targetMoves || queuesAll)) {
                 result.enqueue(branch.target);
             }
@@ -87,6 +88,9 @@ final class ClosedImage {
         for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
             forest.meter.spend(1);
             to.moves().addTo(result, value, result.child(value), false);
+            if (scopes.watch != null) {
+                scopes.watch.showIfDue(value);
+            }
         }
         return forest.cache.put(operation, set, forest.finish(result, set));
     }

@@ -8,6 +8,9 @@ import java.util.stream.IntStream;
 final class NodeBuilder {
     static final int NO_VALUE = -1;
 
+    /** In a {@link ClosedImage}, the value whose child the next open builder is to add to. */
+    int awaited;
+
     private final Forest forest;
     private int[] children = new int[0];
     private long[] present = new long[0];

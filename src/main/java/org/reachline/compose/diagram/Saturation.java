@@ -33,6 +33,16 @@ public final class Saturation {
         return closeImage(set, Relation.IDENTITY);
     }
 
+    /** Does the same, and shows some of that on the way. The milestones must not tidy the forest. */
+    public int close(int set, TimeSaturation.Milestones milestones) {
+        scopes.watch = new SaturationWatch(forest, milestones);
+        try {
+            return close(set);
+        } finally {
+            scopes.watch = null;
+        }
+    }
+
     /** Returns all that can be reached from the image of a set. */
     public int closeImage(int set, Relation relation) {
         ClosedImage image = scopes.image(relation, SaturationScope.NONE, scopes.top());

@@ -18,6 +18,10 @@ final class SaturationScopes {
     final Relations relations;
     final RelationImages images;
 
+    /** It is set while somebody wants the milestones of a closure. */
+    @Nullable
+    SaturationWatch watch;
+
     private final Forest forest;
     private final MergedRelations merged;
     private final List<Optional<Relation>> byLevel;

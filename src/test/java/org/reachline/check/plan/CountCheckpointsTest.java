@@ -13,7 +13,7 @@ import org.reachline.explore.InterruptedAttemptException;
 
 class CountCheckpointsTest {
     private static final SavedCount COUNT =
-            new SavedCount(new SavedCount.Order(0, false), 1, false, Map.of(), Map.of(), null, Map.of());
+            new SavedCount(new SavedCount.Order(0, false), 1, false, Map.of(), Map.of(), null, Map.of(), List.of());
 
     private final List<SavedCount> stored = new ArrayList<>();
     private final List<Runnable> background = new ArrayList<>();

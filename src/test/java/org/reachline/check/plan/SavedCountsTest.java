@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -104,6 +105,7 @@ final class SavedCountsTest {
     }
 
     private static SavedCount count(long work) {
-        return new SavedCount(new SavedCount.Order(0, false), work, false, Map.of(), Map.of(), null, Map.of());
+        return new SavedCount(
+                new SavedCount.Order(0, false), work, false, Map.of(), Map.of(), null, Map.of(), List.of());
     }
 }

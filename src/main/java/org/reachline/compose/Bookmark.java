@@ -27,7 +27,7 @@ final class Bookmark implements AutoCloseable {
     private final @Nullable Bookmark outer;
     private final Supplier<String> name;
     private final List<Bookmark> inner = new ArrayList<>();
-    private Held inputs;
+    private final Held inputs;
     private @Nullable Held variables;
     private List<BigInteger> numbers = List.of();
     private @Nullable Held result;
@@ -39,7 +39,7 @@ final class Bookmark implements AutoCloseable {
     private long openedWork;
     private long markedWork;
 
-    /** The variables of a loop. The sets are valid until it is marked again. */
+    /** The variables of a loop. The sets are valid until it is marked again, or the forest is tidied. */
     record Place(List<ToIntFunction<SymbolicConfiguration>> sets, List<BigInteger> numbers) {
         int in(int set, SymbolicConfiguration mode) {
             return sets.get(set).applyAsInt(mode);
@@ -64,7 +64,7 @@ final class Bookmark implements AutoCloseable {
     }
 
     static Bookmark root(Bookmarks all) {
-        return new Bookmark(all, null, () -> "", new Held(all.task, List.of(), true));
+        return new Bookmark(all, null, () -> "", new Held());
     }
 
     /** Returns a name that is the same in every process. */
@@ -82,12 +82,15 @@ final class Bookmark implements AutoCloseable {
 
     /** Returns where an earlier composition has left this loop. */
     Optional<Place> earlier() {
-        return inherited && variables != null ? Optional.of(new Place(variables.parts(), numbers)) : Optional.empty();
+        return inherited && variables != null && variables.isIntact()
+                ? Optional.of(new Place(variables.parts(), numbers))
+                : Optional.empty();
     }
 
     /** Whether enough has been done since the last {@link #mark} for another. */
     boolean isDue() {
-        return task.forest.meter.work() - markedWork >= Math.min(all.leastWork, Meter.WORK_BETWEEN_POLLS);
+        return task.forest.meter.work() - markedWork >= Math.min(all.leastWork, Meter.WORK_BETWEEN_POLLS)
+                && all.haveRoom();
     }
 
     /** Notes the loop's variables, if that is due. */
@@ -101,7 +104,7 @@ final class Bookmark implements AutoCloseable {
 
     /** Notes them in any case. The functions must not tidy the forest. */
     void mark(List<ToIntFunction<SymbolicConfiguration>> sets, List<BigInteger> counters) {
-        Held next = new Held(task, sets, true);
+        Held next = all.hold(sets);
         dropProgress();
         variables = next;
         numbers = counters;
@@ -118,6 +121,7 @@ final class Bookmark implements AutoCloseable {
 
     Optional<TaskSet> result() {
         return Optional.ofNullable(result)
+                .filter(Held::isIntact)
                 .map(held -> new TaskSet(task, held.parts().getFirst()));
     }
 
@@ -125,7 +129,7 @@ final class Bookmark implements AutoCloseable {
     TaskSet finish(TaskSet found) {
         dropProgress();
         if (isWorthKeeping()) {
-            result = new Held(task, partsOf(List.of(found)), true);
+            result = all.hold(partsOf(List.of(found)));
             all.noteChange();
         }
         return found;
@@ -140,10 +144,8 @@ final class Bookmark implements AutoCloseable {
                 .findFirst()
                 .orElse(null);
         if (entered == null) {
-            entered = new Bookmark(all, this, loop, new Held(task, partsOf(sets), true));
+            entered = new Bookmark(all, this, loop, all.hold(partsOf(sets)));
             inner.add(entered);
-        } else {
-            entered.holdAnew(true);
         }
         entered.openedWork = task.forest.meter.work();
         entered.markedWork = entered.openedWork;
@@ -177,9 +179,7 @@ final class Bookmark implements AutoCloseable {
         }
         all.returnTo(outer);
         worthKeeping = isWorthKeeping();
-        if (worthKeeping && hasProgress()) {
-            holdAnew(false);
-        } else {
+        if (!worthKeeping || !hasProgress() || !isIntact()) {
             release();
             outer.inner.remove(this);
         }
@@ -187,18 +187,6 @@ final class Bookmark implements AutoCloseable {
 
     private boolean hasProgress() {
         return variables != null || result != null || !inner.isEmpty();
-    }
-
-    private void holdAnew(boolean firmly) {
-        inputs = again(inputs, firmly);
-        variables = variables == null ? null : again(variables, firmly);
-        result = result == null ? null : again(result, firmly);
-    }
-
-    private Held again(Held held, boolean firmly) {
-        try (held) {
-            return new Held(task, held.parts(), firmly);
-        }
     }
 
     private void dropProgress() {
@@ -256,7 +244,7 @@ final class Bookmark implements AutoCloseable {
     }
 
     private Held spare(List<Integer> positions, IntFunction<ToIntFunction<SymbolicConfiguration>> sets) {
-        return new Held(task, Lists.transform(positions, sets::apply), false);
+        return all.hold(Lists.transform(positions, sets::apply));
     }
 
     private static List<ToIntFunction<SymbolicConfiguration>> partsOf(List<TaskSet> sets) {

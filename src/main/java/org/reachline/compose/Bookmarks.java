@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 
 /**
@@ -23,6 +24,7 @@ final class Bookmarks {
     private final Bookmark root;
     private Bookmark innermost;
     private boolean changed;
+    private Forest.@Nullable Root firstHeld;
     private BooleanSupplier wanted = () -> false;
     private Runnable saveIfDue = () -> {};
 
@@ -95,23 +97,41 @@ final class Bookmarks {
         root.restoreInner(loops, sets);
     }
 
-    /** Some sets that it holds: firmly while their loop runs, and afterwards only if there is room. */
+    /** Whether sets are worth holding. Once the forest has had to drop some, they are so only for a save that is due, since each drop costs a collection. */
+    boolean haveRoom() {
+        return leastWork < Long.MAX_VALUE && (firstHeld == null || firstHeld.get() == Forest.UNIT || areWanted());
+    }
+
+    Held hold(List<ToIntFunction<SymbolicConfiguration>> parts) {
+        if (!haveRoom()) {
+            return new Held();
+        }
+        if (firstHeld == null) {
+            firstHeld = task.forest.holdIfRoom(Forest.UNIT);
+        }
+        return new Held(task, parts);
+    }
+
+    /** Some sets that are held while there is room, so that no bookmark costs an answer. */
     static final class Held implements AutoCloseable {
         private final List<List<Forest.Root>> sets = new ArrayList<>();
 
         /** It is emptied together with the others. */
-        private final Forest.Root proof;
+        private final Forest.@Nullable Root proof;
 
-        Held(SymbolicTask task, List<ToIntFunction<SymbolicConfiguration>> parts, boolean firmly) {
-            IntFunction<Forest.Root> hold = firmly ? task.forest::hold : task.forest::holdIfRoom;
-            proof = hold.apply(Forest.UNIT);
+        Held() {
+            proof = null;
+        }
+
+        private Held(SymbolicTask task, List<ToIntFunction<SymbolicConfiguration>> parts) {
+            proof = task.forest.holdIfRoom(Forest.UNIT);
             parts.forEach(part -> sets.add(task.modes.stream()
-                    .map(mode -> hold.apply(part.applyAsInt(mode)))
+                    .map(mode -> task.forest.holdIfRoom(part.applyAsInt(mode)))
                     .toList()));
         }
 
         boolean isIntact() {
-            return proof.get() == Forest.UNIT;
+            return proof != null && proof.get() == Forest.UNIT;
         }
 
         List<ToIntFunction<SymbolicConfiguration>> parts() {
@@ -123,7 +143,9 @@ final class Bookmarks {
 
         @Override
         public void close() {
-            proof.close();
+            if (proof != null) {
+                proof.close();
+            }
             sets.forEach(roots -> roots.forEach(Forest.Root::close));
         }
     }

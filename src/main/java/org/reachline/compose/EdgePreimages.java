@@ -224,22 +224,22 @@ final class EdgePreimages implements AutoCloseable {
     }
 
     TaskSet everyPath(TaskSet through, TaskSet goal) {
-        return task.bookmarks.find(
-                Bookmark.name("every path", moves()),
-                List.of(through, goal),
-                bookmark -> everyPath(through, goal, bookmark));
-    }
-
-    private TaskSet everyPath(TaskSet through, TaskSet goal, Bookmark bookmark) {
-        TaskSet found = new TaskSet(task, goal::in);
         try (TaskSet open = new TaskSet(task, mode -> forest.difference(through.in(mode), goal.in(mode)));
                 TaskSet candidates = waitingFrom(open)) {
-            bookmark.earlier().ifPresent(place -> place.copyTo(0, found, task));
-            for (boolean grew = true; grew; bookmark.markIfDue(List.of(found))) {
-                try (TaskSet outside = new TaskSet(task, mode -> forest.difference(states.in(mode), found.in(mode)));
-                        TaskSet escaping = waitingInto(mode -> actingInto(mode, candidates.in(mode), outside))) {
-                    grew = addAll(found, mode -> forest.difference(through.in(mode), escaping.in(mode)));
-                }
+            return task.bookmarks.find(
+                    Bookmark.name("every path", moves()),
+                    List.of(through, goal),
+                    bookmark -> everyPath(through, goal, candidates, bookmark));
+        }
+    }
+
+    private TaskSet everyPath(TaskSet through, TaskSet goal, TaskSet candidates, Bookmark bookmark) {
+        TaskSet found = new TaskSet(task, goal::in);
+        bookmark.earlier().ifPresent(place -> place.copyTo(0, found, task));
+        for (boolean grew = true; grew; bookmark.markIfDue(List.of(found))) {
+            try (TaskSet outside = new TaskSet(task, mode -> forest.difference(states.in(mode), found.in(mode)));
+                    TaskSet escaping = waitingInto(mode -> actingInto(mode, candidates.in(mode), outside))) {
+                grew = addAll(found, mode -> forest.difference(through.in(mode), escaping.in(mode)));
             }
         }
         return found;

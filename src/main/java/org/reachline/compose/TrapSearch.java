@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
@@ -98,8 +99,9 @@ final class TrapSearch {
 
     private TaskSet among(TaskSet first, MoveFilter moves, Bookmark bookmark) {
         TaskSet left = new TaskSet(task, first::in);
-        bookmark.earlier().ifPresent(place -> place.copyTo(0, left, task));
-        int done = bookmark.earlier().map(place -> place.number(0)).orElse(0);
+        Optional<Bookmark.Place> earlier = bookmark.earlier();
+        earlier.ifPresent(place -> place.copyTo(0, left, task));
+        int done = earlier.map(place -> place.number(0)).orElse(0);
         try (EdgePreimages preimages = all.taking(moves)) {
             MoveFilter known = moves;
             for (int round = done, idle = 0;

@@ -6,6 +6,7 @@ import com.google.common.math.LongMath;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +35,7 @@ public final class Forest {
     private long tidyBytes;
     private boolean followsWholeSets;
     private final Set<Root> roots = new LinkedHashSet<>();
-    private final List<Root> spareRoots = new ArrayList<>();
+    private final Set<Root> spareRoots = new HashSet<>();
     private final List<NodeBuilder> builders = new ArrayList<>();
     private final EdgeStack stack;
     private int openBuilders;
@@ -64,6 +65,7 @@ public final class Forest {
         @Override
         public void close() {
             roots.remove(this);
+            spareRoots.remove(this);
         }
     }
 
@@ -100,8 +102,9 @@ public final class Forest {
 
     /** Returns a root for a set that only saves time. It becomes empty when the forest is tidied while memory is short. */
     public Root holdIfRoom(int set) {
-        spareRoots.add(hold(set));
-        return spareRoots.getLast();
+        Root root = hold(set);
+        spareRoots.add(root);
+        return root;
     }
 
     public int singleton(int[] vector) {
@@ -179,7 +182,7 @@ public final class Forest {
             collect(cramped ? 1 : Integer.MAX_VALUE);
             if (!spareRoots.isEmpty() && 2 * nodes.usedBytes() > meter.headroom()) {
                 spareRoots.forEach(root -> root.set(EMPTY));
-                spareRoots.forEach(Root::close);
+                roots.removeAll(spareRoots);
                 spareRoots.clear();
                 collect(1);
             }

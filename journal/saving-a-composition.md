@@ -119,3 +119,5 @@ One mode's edges, or one property, that take longer than every life still never 
 ## What it does not save
 
 A plain net has no milestones, and saves only a complete count. The three compositions above were of philosophers, whose time goes into their relations, orders and paths, so they gain next to nothing. They now take 5 s.
+
+The sections above end before [the edges, the properties and plain nets were saved](bookmarks-in-a-composition.md).

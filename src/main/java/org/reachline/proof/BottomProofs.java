@@ -48,6 +48,7 @@ final class BottomProofs {
     private final Board board;
     private final StationLine line;
     private final TimeProofs time;
+    private final IdleLemmas idle;
     private final List<Integer> modes;
 
     /** A line on which a further try would show nothing new. */
@@ -56,7 +57,8 @@ final class BottomProofs {
     /** From each state with the premise, some path has one of the steps, or a state with the end. Each has an entry for each mode. */
     private record Aim(PathGoal goal, List<TokenCondition> premise, Fires steps, List<TokenCondition> end) {}
 
-    BottomProofs(Board board, StationLine line, TimeProofs time) {
+    BottomProofs(Board board, StationLine line, TimeProofs time, IdleLemmas idle) {
+        this.idle = idle;
         this.board = board;
         this.line = line;
         this.time = time;
@@ -74,21 +76,30 @@ final class BottomProofs {
                 || line.placeCount() == 0) {
             return;
         }
+        boolean hasIdleLemmas = false;
         FlatLine flat = flatLine(lemmas);
-        while (!flat.equals(tried) && endsWithin(effort, flat, aims, resources)) {
+        while (!flat.equals(tried)
+                && endsWithin(effort, flat, aims, resources)
+                && aims.stream().anyMatch(aim -> isWanted(aim.goal))) {
+            if (!hasIdleLemmas) {
+                idle.prove(effort);
+                hasIdleLemmas = true;
+            }
             // The events that it has proved teach it nothing, but its bounds may show that time diverges.
             FlatLine now = flatLine(lemmas);
-            tried = now.modes().equals(flat.modes()) || aims.stream().noneMatch(aim -> isWanted(aim.goal)) ? now : null;
+            tried = now.modes().equals(flat.modes()) && now.idle().equals(flat.idle()) ? now : null;
             flat = now;
         }
     }
 
     private boolean endsWithin(Effort effort, FlatLine flat, List<Aim> aims, Resources resources) {
         try (MemoryAccount memory = resources.memory().newAccount()) {
-            ReachProver prover = new ReachProver(
-                    flat, conditionsOf(aims), new SolverMeter(memory, WORK_PER_MOVE * effort.sliceWork));
+            SolverMeter meter = new SolverMeter(memory, WORK_PER_MOVE * effort.sliceWork);
+            StoredProver prover =
+                    new StoredProver(flat, resources.store(), () -> new ReachProver(flat, conditionsOf(aims), meter));
             postInvariants(prover);
             aims.stream().filter(aim -> isWanted(aim.goal)).forEach(aim -> prove(aim, prover));
+            prover.save();
             return true;
         } catch (NoVerdictException | ArithmeticException tooLarge) {
             LOG.debug("no answer: {}", tooLarge.getMessage());
@@ -102,11 +113,12 @@ final class BottomProofs {
                 lemmas,
                 board.questions().parsed().requiredEvents(),
                 event -> board.ruling(new Question.NoLostEvent(event)).orElse(null) instanceof Ruling.Passed,
+                idle::in,
                 this::isFinite,
                 time::timeDiverges);
     }
 
-    private void postInvariants(ReachProver prover) {
+    private void postInvariants(StoredProver prover) {
         board.questions().parsed().requiredEvents().stream()
                 .filter(prover::keeps)
                 .map(Question.NoLostEvent::new)
@@ -186,7 +198,7 @@ final class BottomProofs {
         return TokenConditions.bound(change.guard().whole(), false);
     }
 
-    private void prove(Aim aim, ReachProver prover) {
+    private void prove(Aim aim, StoredProver prover) {
         // By mode, a condition under which each reachable state has a path to the goal.
         List<TokenCondition> won = new ArrayList<>(aim.end);
         BitSet proved = new BitSet();
@@ -218,7 +230,7 @@ final class BottomProofs {
                 .stream().distinct().toList();
     }
 
-    private boolean leadsOn(Aim aim, int mode, TokenCondition region, List<TokenCondition> won, ReachProver prover) {
+    private boolean leadsOn(Aim aim, int mode, TokenCondition region, List<TokenCondition> won, StoredProver prover) {
         List<TokenCondition> ends = new ArrayList<>(List.of(won.get(mode)));
         if (aim.goal.takesSwitches()) {
             line.switchesFrom(mode)

@@ -48,10 +48,14 @@ final class CoverKeys {
     private CoverKeys() {}
 
     static byte[] of(CoverNet net, CoverQuery<?> query) {
+        return of(KIND, query, net);
+    }
+
+    /** Returns the key of another kind of answer, which rests on data such as covers are made of. */
+    static byte[] of(String kind, Object... data) {
         CoverKeys key = new CoverKeys();
-        key.writeText(KIND);
-        key.write(query);
-        key.write(net);
+        key.writeText(kind);
+        List.of(data).forEach(key::write);
         return Arrays.copyOf(key.bytes, key.length);
     }
 

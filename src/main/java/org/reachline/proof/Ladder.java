@@ -121,7 +121,7 @@ public final class Ladder implements Decider {
             safety = new SafetyProofs(duties, line);
             time = new TimeProofs(board, line);
             pathGoals = PathGoals.of(board, line);
-            bottoms = new BottomProofs(board, line, time);
+            bottoms = new BottomProofs(board, line, time, new IdleLemmas(board, line, clusters));
         }
 
         private static List<List<Integer>> joinedModes(StationLine line) {

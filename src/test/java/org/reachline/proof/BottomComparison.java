@@ -27,11 +27,14 @@ import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.RequiredEvent;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.proof.cover.Logic;
 import org.reachline.proof.line.Lemmas;
 import org.reachline.proof.line.StationLine;
 import org.reachline.property.PlainVerdicts;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.testing.MemoryStore;
 import org.reachline.testing.WholeGraph;
 
 /** Runs the {@link BottomProofs} with no other rule beside them, and holds each of their passes against the listed graph. */
@@ -44,11 +47,22 @@ final class BottomComparison {
     final Multiset<String> proved = TreeMultiset.create();
     final Multiset<String> failing = TreeMultiset.create();
 
+    /** All models share its store, so a key that lacked something would soon give a wrong answer. */
+    private final Resources resources =
+            new Resources(() -> 1, new MemoryAccount(new MemoryPool(1 << 28)), new MemoryStore());
+
     static Board prove(ParsedModel parsed, Lemmas lemmas) {
+        return prove(parsed, lemmas, false, Resources.of(1, 1 << 28));
+    }
+
+    /** @param timed whether covers of single stations tell it which transitions never fire */
+    static Board prove(ParsedModel parsed, Lemmas lemmas, boolean timed, Resources resources) {
         Board board = new Board(new ModelQuestions(parsed));
         StationLine line = new StationLine(parsed.model());
-        new BottomProofs(board, line, new TimeProofs(board, line))
-                .prove(PathGoals.of(board, line), lemmas, Effort.SLICES, Resources.of(1, 1 << 28));
+        List<ModeCluster> clusters =
+                timed ? List.of(LemmaComparison.clusterOf(new Board(board.questions()), line)) : List.of();
+        new BottomProofs(board, line, new TimeProofs(board, line), new IdleLemmas(board, line, clusters))
+                .prove(PathGoals.of(board, line), lemmas, Effort.SLICES, resources);
         return board;
     }
 
@@ -63,7 +77,7 @@ final class BottomComparison {
         for (int mode = 0; mode < model.configurations().size(); mode++) {
             addClaims(model, mode, random, claims);
         }
-        Board board = prove(ProofComparison.withClaims(model, claims), lemmas);
+        Board board = prove(ProofComparison.withClaims(model, claims), lemmas, random.nextBoolean(), resources);
         List<Verdict> verdicts = PlainVerdicts.of(Task.of(model).withClaims(claims));
         for (int index = 0; index < claims.size(); index++) {
             note(

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.reachline.decide.Question;
+import org.reachline.decide.Resources;
 import org.reachline.model.Formula;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
@@ -266,6 +267,10 @@ class BottomTrapsTest {
                 .as("the definition")
                 .isFalse();
         assertThat(isProved(wrong)).as("a false pass").isFalse();
+        assertThat(BottomComparison.prove(wrong, Lemmas.NONE, true, Resources.of(1, 1 << 28))
+                        .ruling(new Question.PropertyHolds(0)))
+                .as("a false pass with the transitions that never fire")
+                .isEmpty();
         assertThat(isProved(parse(trap.text.formatted(trap.right))))
                 .as("the twin")
                 .isTrue();

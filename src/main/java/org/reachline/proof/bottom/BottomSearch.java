@@ -50,6 +50,7 @@ final class BottomSearch {
         reachable.add(pairs);
         reachable.add(invariants.equations.get(mode), invariants.limits(mode));
         invariants.modes.get(mode).lemmas().forEach(lemma -> solver.add(state.of(lemma)));
+        invariants.modes.get(mode).idle().forEach(index -> solver.add(-claims.fires[index]));
         claims.addState(state);
         IntStream.range(0, net.places).forEach(this::addBalance);
         IntStream.range(0, literals.size()).forEach(this::addSometimes);

@@ -3,6 +3,7 @@ package org.reachline.proof.bottom;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +34,7 @@ import org.reachline.proof.line.StationLine;
  * @param modeOf for each of the line's modes, its index among these
  * @param lemmas by mode, conditions that hold in all its reachable states
  * @param kept by mode, the required events that it is proved never to lose
+ * @param idle by mode, the transitions that are proved never to fire
  */
 public record FlatLine(
         List<FlatMode> modes,
@@ -40,13 +42,15 @@ public record FlatLine(
         int initial,
         List<FlatSwitch> switches,
         List<List<TokenCondition>> lemmas,
-        List<List<FlatMode.Handshake>> kept) {
+        List<List<FlatMode.Handshake>> kept,
+        List<List<Integer>> idle) {
 
     public static FlatLine of(
             StationLine line,
             Lemmas proved,
             List<RequiredEvent> required,
             Predicate<RequiredEvent> isKept,
+            IntFunction<BitSet> idle,
             IntPredicate isFinite,
             IntPredicate timeDiverges) {
         List<List<Transition>> transitions =
@@ -63,7 +67,7 @@ public record FlatLine(
                     ranked(transitions.get(mode)),
                     frozenIn(line, mode),
                     events.get(mode).stream()
-                            .map(FlatMode.Handshake::new)
+                            .map(FlatMode.Handshake::of)
                             .distinct()
                             .toList(),
                     deadlines.neverLate(mode, transitions.get(mode)),
@@ -87,7 +91,8 @@ public record FlatLine(
                         modeOf,
                         mode -> proved.invariants().getOrDefault(mode, List.of()).stream()
                                 .map(lemma -> TokenConditions.bound(lemma.whole(), true))),
-                shared(modeOf, mode -> events.get(mode).stream().filter(isKept).map(FlatMode.Handshake::new)));
+                shared(modeOf, mode -> events.get(mode).stream().filter(isKept).map(FlatMode.Handshake::of)),
+                shared(modeOf, mode -> idle.apply(mode).stream().boxed()));
     }
 
     /** Returns for each of these modes what all of the line's have that it stands for. */

@@ -18,7 +18,7 @@ import org.reachline.model.language.text.RequiredEvent;
  * @param isFinite whether it is known to have finitely many states
  * @param timeDiverges whether time passes beyond all bounds in each run that fires only what is due
  */
-record FlatMode(
+public record FlatMode(
         Rules rules,
         List<Integer> tokens,
         List<Transition> transitions,
@@ -28,9 +28,9 @@ record FlatMode(
         boolean isFinite,
         boolean timeDiverges) {
     /** It is <i>kept</i> if each reachable step with one of the drivers has one of the reactions. */
-    record Handshake(List<Integer> drivers, List<Integer> reactions) {
-        Handshake(RequiredEvent event) {
-            this(event.drivers(), event.reactions());
+    public record Handshake(List<Integer> drivers, List<Integer> reactions) {
+        public static Handshake of(RequiredEvent event) {
+            return new Handshake(event.drivers(), event.reactions());
         }
     }
 }

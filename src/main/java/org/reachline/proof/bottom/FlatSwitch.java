@@ -8,4 +8,4 @@ import org.reachline.model.TokenCondition;
  *
  * @param guard holds wherever it is open
  */
-record FlatSwitch(int source, int target, TokenCondition guard, BitSet kept) {}
+public record FlatSwitch(int source, int target, TokenCondition guard, BitSet kept) {}

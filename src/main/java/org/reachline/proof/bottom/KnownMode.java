@@ -8,5 +8,12 @@ import org.reachline.model.TokenCondition;
  *
  * @param limits the most tokens of each place
  * @param kept the required events that it is taken never to lose
+ * @param idle the transitions that never fire
  */
-record KnownMode(Net net, int[] limits, List<TokenCondition> lemmas, List<FlatMode.Handshake> kept, Pairs pairs) {}
+record KnownMode(
+        Net net,
+        int[] limits,
+        List<TokenCondition> lemmas,
+        List<FlatMode.Handshake> kept,
+        List<Integer> idle,
+        Pairs pairs) {}

@@ -49,6 +49,7 @@ final class PairSteps {
                     known.lemmas().stream()
                             .allMatch(lemma -> lemma.holdsIf(test -> !filled.get(pairs.literals.of(test)))));
         }
+        known.idle().forEach(possible::clear);
         for (int starter : net.spontaneous.stream().toArray()) {
             if (groups.isEmpty() || !net.isConcurrent()) {
                 groups.add(new Group(new ArrayList<>(), new BitSet(), new BitSet()));

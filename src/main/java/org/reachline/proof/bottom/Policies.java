@@ -3,10 +3,8 @@ package org.reachline.proof.bottom;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.reachline.model.TokenCondition;
@@ -20,7 +18,6 @@ final class Policies {
     private final Net net;
     private final StepClauses steps;
     private final BottomSearch search;
-    private final Map<ReachClaim, Boolean> known = new HashMap<>();
 
     Policies(Net net, StepClauses steps, BottomSearch search) {
         this.net = net;
@@ -29,10 +26,7 @@ final class Policies {
     }
 
     boolean proves(ReachClaim reach) {
-        return known.computeIfAbsent(reach, this::tryEach);
-    }
 
-    private boolean tryEach(ReachClaim reach) {
         // No path leaves the region but through the goal. So a component without the goal lies within it.
         TokenCondition ends = TokenConditions.or(reach.state(), reach.from().negated());
         return leavingSteps(reach)
@@ -83,10 +77,11 @@ final class Policies {
         return new LinkedHashSet<>(List.of(withRepairs, barred)).stream().filter(some -> !some.equals(leaving));
     }
 
-    /** A repair takes a machine out of a state in which it does not begin, and into which no step of the operators that the goal needs has put it. */
+    /** A repair takes a machine out of a state in which it does not begin, which it never leaves by itself, and into which no step of the operators that the goal needs has put it. */
     private boolean isRepair(Transition step, BitSet barred) {
         return step.takes().stream()
                 .anyMatch(take -> net.mode.tokens().get(take.place()) == 0
+                        && net.takers.get(take.place()).stream().allMatch(net.anytime::get)
                         && net.fillers.get(take.place()).stream()
                                 .noneMatch(filler -> net.anytime.get(filler) && !barred.get(filler)));
     }

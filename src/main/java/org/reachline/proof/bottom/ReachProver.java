@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition.Test;
-import org.reachline.model.language.text.RequiredEvent;
 
 /**
  * Proves {@link ReachClaim} claims in the modes of one line, after it has found the {@link LineInvariants}. Its methods throw as its {@link SolverMeter} and
@@ -96,23 +95,20 @@ public final class ReachProver {
                                 limits.get(mode),
                                 lemmas.get(mode),
                                 kept.get(mode),
+                                line.idle().get(mode),
                                 new Pairs(literals)))
                         .toList(),
                 meter);
     }
 
-    /** Whether an event is proved never to be lost. */
-    public boolean keeps(RequiredEvent event) {
-        return invariants
-                .modes
-                .get(line.modeOf().get(event.configuration()))
-                .kept()
-                .contains(new FlatMode.Handshake(event));
+    /** Returns the events that a mode is proved never to lose. */
+    public List<FlatMode.Handshake> kept(int mode) {
+        return invariants.modes.get(mode).kept();
     }
 
-    /** Returns the line's places that are proved to be bounded in one of its modes. */
-    public BitSet bounded(int lineMode) {
-        int[] most = invariants.limits(line.modeOf().get(lineMode));
+    /** Returns the places that are proved to be bounded in a mode. */
+    public BitSet bounded(int mode) {
+        int[] most = invariants.limits(mode);
         BitSet bounded = new BitSet();
         IntStream.range(0, most.length)
                 .filter(place -> most[place] != PlaceInvariants.UNBOUNDED)
@@ -120,9 +116,8 @@ public final class ReachProver {
         return bounded;
     }
 
-    /** Whether a claim is proved for one of the line's modes. A graph without end need have no bottom component. */
-    public boolean proves(int lineMode, ReachClaim reach) {
-        int mode = line.modeOf().get(lineMode);
+    /** Whether a claim is proved for a mode. A graph without end need have no bottom component. */
+    public boolean proves(int mode, ReachClaim reach) {
         return isFinite.get(mode)
                 && provers.computeIfAbsent(mode, this::newProver).proves(reach);
     }
@@ -131,9 +126,13 @@ public final class ReachProver {
         return new Policies(nets.get(mode), invariants.steps.get(mode), new BottomSearch(invariants, mode, meter));
     }
 
-    /** Leaves out the tests beyond a place's limit, which would only add literals. */
+    /** A starter without windows would fire if it were ever enabled. Tests beyond a place's limit would only add literals. */
     private List<TokenCondition> lemmasOf(int mode) {
-        return line.lemmas().get(mode).stream()
+        Net net = nets.get(mode);
+        Stream<TokenCondition> disabled = line.idle().get(mode).stream()
+                .filter(index -> net.spontaneous.get(index) && net.isAlwaysOpen(index))
+                .map(index -> net.enabling.get(index).negated());
+        return Stream.concat(line.lemmas().get(mode).stream(), disabled)
                 .map(lemma -> TokenConditions.replace(
                         lemma,
                         test -> test.threshold() > limits.get(mode)[test.place()]

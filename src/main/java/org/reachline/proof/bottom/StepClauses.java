@@ -59,6 +59,7 @@ final class StepClauses {
             known.lemmas().forEach(lemma -> solver.add(marking.of(lemma)));
             claims.addState(marking);
         }
+        known.idle().forEach(index -> solver.add(-firing[index]));
         addOneStarter();
         IntStream.range(0, net.size).forEach(this::addTransition);
         IntStream.range(0, net.places).forEach(this::addPlace);

@@ -102,6 +102,7 @@ class ListedComponentsTest {
                     Lemmas.NONE,
                     parsed.requiredEvents(),
                     _ -> false,
+                    _ -> new BitSet(),
                     _ -> true,
                     mode -> TimeLockProof.succeeds(
                             line.mode(mode).net(), parsed.model().rules(), List.of()));
@@ -118,7 +119,9 @@ class ListedComponentsTest {
                 steps.addNode(state);
                 for (Edge edge : interpreter.edges(state)) {
                     for (RequiredEvent event : parsed.requiredEvents()) {
-                        assertThat(prover.keeps(event) && event.isLostBy(state.configuration(), edge.move()))
+                        assertThat(prover.kept(flat.modeOf().get(event.configuration()))
+                                                .contains(FlatMode.Handshake.of(event))
+                                        && event.isLostBy(state.configuration(), edge.move()))
                                 .as("a lost event in %s", text)
                                 .isFalse();
                     }
@@ -207,7 +210,8 @@ class ListedComponentsTest {
                     bottom.stream()
                             .map(state -> TokenConditions.join(true, List.copyOf(trueTests(state))))
                             .toList());
-            assertThat(prover.proves(mode, new ReachClaim(TokenConditions.TRUE, idle, within.negated())))
+            assertThat(prover.proves(
+                            flat.modeOf().get(mode), new ReachClaim(TokenConditions.TRUE, idle, within.negated())))
                     .as("a way out of %s in %s", bottom, text)
                     .isFalse();
         }

@@ -68,8 +68,9 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          # A member is two processes. At this limit Kubernetes kills both, unless the kubelet has singleProcessOOMKill.
           resources:
-            limits: {cpu: "1", memory: 4Gi}
+            limits: {cpu: "1", memory: 6Gi}
           readinessProbe:
             httpGet: {path: /ready, port: 7401}
             timeoutSeconds: 5

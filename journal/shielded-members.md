@@ -1,5 +1,7 @@
 # Keeping jobs off the catalog's majority
 
+Replaced: [members now work in a child process](members-work-in-a-child.md).
+
 ## The problem
 
 A job that crashes all its nodes at once could take most members down, since members took tasks in clusters of up to 200 nodes, and the leader in those of up to 24.

@@ -61,6 +61,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        prepareProcess();
+        int exitCode = run(writer(FileDescriptor.out), writer(FileDescriptor.err), arguments);
+        // A JVM that fails exits with 1 as well, so the launcher asks for another code and turns it back.
+        System.exit(exitCode == ExitCode.FOUND ? Integer.getInteger("reachline.found", exitCode) : exitCode);
+    }
+
+    static void prepareProcess() {
         // Numbers go into models, names and keys, where the digits of another script would be wrong.
         Locale.setDefault(Locale.ROOT);
         ThreadFailures.haltOnDeath(ExitCode.NO_VERDICT);
@@ -70,9 +77,6 @@ public final class Main {
         System.setProperty("jdk.tls.server.disableExtensions", "server_name");
         Preloading.start(System.getProperty("reachline.role", ""));
         System.setErr(new PrintableLog());
-        int exitCode = run(writer(FileDescriptor.out), writer(FileDescriptor.err), arguments);
-        // A JVM that fails exits with 1 as well, so the launcher asks for another code and turns it back.
-        System.exit(exitCode == ExitCode.FOUND ? Integer.getInteger("reachline.found", exitCode) : exitCode);
     }
 
     /** Runs one command line and returns its exit code. */

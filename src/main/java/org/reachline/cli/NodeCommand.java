@@ -64,7 +64,7 @@ final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ClusterFile cluster = connection.read();
         Peer self = identity.self(cluster, new LastAddress(data));
-        System.getProperties().putIfAbsent(LOG_LEVEL, "info");
+        raiseLogLevel();
         String listenHost = identity.listenHost(self, cluster);
         Duration kept = retention.given().orElse(null);
         NodeConfig config =
@@ -72,7 +72,8 @@ final class NodeCommand implements Callable<Integer> {
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         LogSpool spool = LogSpool.takeOverStandardError();
         boolean warms = warmsUp(listenHost, config.memoryBytes());
-        try (Node node = Node.start(config);
+        boolean isMember = cluster.lists(self) || Node.holdsCatalog(data);
+        try (Node node = isMember ? Node.startWithChild(config, WorkMain.command()) : Node.start(config);
                 var _ = warms ? WarmUp.start(data, config.memoryBytes(), node::idle) : null) {
             Runtime.getRuntime()
                     .addShutdownHook(new Thread(
@@ -100,6 +101,10 @@ final class NodeCommand implements Callable<Integer> {
             }
         }
         return ExitCode.CLEAN;
+    }
+
+    static void raiseLogLevel() {
+        System.getProperties().putIfAbsent(LOG_LEVEL, "info");
     }
 
     /** A member that was started as a worker waits for its port, since the catalog already counts on it. */

@@ -69,6 +69,10 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         return memory;
     }
 
+    public ReplicatedStore store() {
+        return store;
+    }
+
     public GraphSource graphs() {
         return new PartStore(store);
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
@@ -43,7 +44,7 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
     /** A larger packet would hold up the other links of its I/O thread. */
     private static final int MOST_BYTES_READ_AHEAD = 64 << 10;
 
-    private final Transport transport;
+    private final BiFunction<Peer, byte[], CompletableFuture<Void>> post;
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
     private final OldGeneration heap = new OldGeneration();
     private final long startNanos = System.nanoTime();
@@ -82,7 +83,11 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
     }
 
     public EventLoop(Transport transport) {
-        this.transport = transport;
+        this((to, packet) -> transport.send(to, Topic.SCHEDULE, packet));
+    }
+
+    EventLoop(BiFunction<Peer, byte[], CompletableFuture<Void>> post) {
+        this.post = post;
     }
 
     /** Starts the thread, and returns what passes packets to it. */
@@ -125,7 +130,7 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
 
     /** Completes once the packet has left this process. Any thread may call it. */
     CompletableFuture<Void> deliver(Peer to, Packet packet) {
-        return transport.send(to, Topic.SCHEDULE, Cbor.write(packet));
+        return post.apply(to, Cbor.write(packet));
     }
 
     @Override

@@ -3,7 +3,6 @@ package org.reachline.cluster.node;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -14,8 +13,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -24,22 +24,17 @@ import org.reachline.catalog.CatalogMember;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.cluster.engine.CheckingEngine;
 import org.reachline.cluster.export.GraphService;
 import org.reachline.cluster.export.StretchRelay;
-import org.reachline.cluster.export.StretchServer;
 import org.reachline.cluster.jobs.LedgerLimits;
-import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.JobService;
-import org.reachline.cluster.protocol.Report;
-import org.reachline.cluster.worker.NodeWorker;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.store.Folders;
-import org.reachline.platform.store.Release;
+import org.reachline.platform.store.Store;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
-import org.reachline.states.numbered.NumberedGraph;
+import org.reachline.states.part.PartStore;
 
 /**
  * One running node. Thread-safe.
@@ -61,15 +56,14 @@ public final class Node implements AutoCloseable {
 
     private final Closer parts;
     private final CatalogMember catalog;
-    private final CheckingEngine engine;
     private final EventLoop loop;
-    private final NodeWorker worker;
+    private final Worker worker;
     private final JobService jobs;
     private final GraphService graphs;
     private final boolean isListed;
     private volatile boolean closed;
 
-    private Node(NodeConfig config, Closer parts) throws IOException {
+    private Node(NodeConfig config, Optional<List<String>> childCommand, Closer parts) throws IOException {
         this.parts = parts;
         lock(config.data());
         Peer self = config.self();
@@ -78,19 +72,24 @@ public final class Node implements AutoCloseable {
                 self,
                 new InetSocketAddress(config.listenHost(), self.port()),
                 config.cluster().credentials()));
+        // The child starts while the catalog does.
+        ChildWorker child =
+                childCommand.isPresent() ? own(new ChildWorker(config, transport, childCommand.get())) : null;
         catalog = own(CatalogMember.start(
                 transport,
                 config.data().resolve(CATALOG_FOLDER),
                 config.cluster().listing()));
-        engine = own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
-        own(new StretchServer(
-                transport, engine.graphs(), new NumberedGraph.Means(config.data(), config.threads(), engine.memory())));
-        loop = own(new EventLoop(transport));
-        Duration retention = config.retention();
-        long retentionMillis = retention == null ? RetentionLedger.NOT_GIVEN : retention.toMillis();
-        Report.Hello hello =
-                new Report.Hello(self, config.threads(), config.memoryBytes(), Release.version(), retentionMillis);
-        worker = new NodeWorker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
+        Store store;
+        if (child == null) {
+            WorkerParts work = own(new WorkerParts(config, transport));
+            loop = own(new EventLoop(transport));
+            worker = work.startWorker(loop, false);
+            store = work.store();
+        } else {
+            loop = own(new EventLoop(transport));
+            worker = child;
+            store = child.store();
+        }
         LeftoverExchange leftovers = own(LeftoverExchange.start(
                 transport,
                 catalog.leftovers(),
@@ -105,7 +104,7 @@ public final class Node implements AutoCloseable {
                 catalog::isInCatalog,
                 catalog::listedMembers,
                 catalog::slack);
-        graphs = new StretchRelay(transport, jobs, engine.graphs());
+        graphs = new StretchRelay(transport, jobs, new PartStore(store));
         transport.converse(Topic.SCHEDULE, loop.start(roles));
     }
 
@@ -141,10 +140,20 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    /** Starts a node that works in this process. */
     public static Node start(NodeConfig config) throws IOException {
+        return start(config, Optional.empty());
+    }
+
+    /** Starts a node whose jobs cannot end this process. The command must start one that calls {@link WorkProcess#run}. */
+    public static Node startWithChild(NodeConfig config, List<String> command) throws IOException {
+        return start(config, Optional.of(command));
+    }
+
+    private static Node start(NodeConfig config, Optional<List<String>> childCommand) throws IOException {
         Closer parts = Closer.create();
         try {
-            return new Node(config, parts);
+            return new Node(config, childCommand, parts);
         } catch (IOException | RuntimeException failure) {
             parts.close();
             throw failure;
@@ -192,9 +201,9 @@ public final class Node implements AutoCloseable {
             sayFarewell(false);
             Uninterruptibles.sleepUninterruptibly(HANDOVER_POLL);
         } while (!closed
-                && ((!worker.isHandedOver() && worker.expectsLeader())
-                        || (mayBeNeeded && catalogNeedsMe(watch.elapsed())))
+                && (worker.isHandingOver() || (mayBeNeeded && catalogNeedsMe(watch.elapsed())))
                 && watch.elapsed().compareTo(HANDOVER) < 0);
+        worker.end();
     }
 
     /** If a whole cluster is stopped, its stand-ins are removed first, so that the named members can start again without them. */
@@ -204,7 +213,7 @@ public final class Node implements AutoCloseable {
 
     /** Tells the leader that this process ends by a failure, unless its disk or network is the cause and not its work. */
     public void announceFailure(Throwable failure) {
-        if (Throwables.getCausalChain(failure).stream().noneMatch(IOException.class::isInstance)) {
+        if (WorkerParts.mayHaveCaused(failure)) {
             sayFarewell(true);
         }
     }

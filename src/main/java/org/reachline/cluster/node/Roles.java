@@ -16,7 +16,6 @@ import org.reachline.cluster.leader.Leader;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
-import org.reachline.cluster.worker.NodeWorker;
 import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +43,7 @@ final class Roles implements EventLoop.Handler {
     private final Peer self;
     private final Catalog catalog;
     private final Leftovers leftovers;
-    private final NodeWorker worker;
+    private final Worker worker;
     private final ClusterEnvironment environment;
     private final LedgerLimits limits;
     private final Standbys standbys = new Standbys();
@@ -58,7 +57,7 @@ final class Roles implements EventLoop.Handler {
             Peer self,
             Catalog catalog,
             Leftovers leftovers,
-            NodeWorker worker,
+            Worker worker,
             ClusterEnvironment environment,
             LedgerLimits limits) {
         this.self = self;
@@ -67,7 +66,7 @@ final class Roles implements EventLoop.Handler {
         this.worker = worker;
         this.environment = environment;
         this.limits = limits;
-        pause = new ElectionPause(environment::pauseChecks);
+        pause = new ElectionPause(worker::pauseChecks);
         worker.seekIn(catalog.id(), List.of());
     }
 
@@ -85,7 +84,7 @@ final class Roles implements EventLoop.Handler {
         return worker.misfit();
     }
 
-    /** See {@link NodeWorker#drain}. */
+    /** See {@link Worker#drain}. */
     boolean drain() {
         return worker.drain();
     }
@@ -104,12 +103,12 @@ final class Roles implements EventLoop.Handler {
                 lastWords = Optional.of(words);
                 lastWordsUntilMillis = environment.nowMillis() + SUCCESSION_MILLIS;
             }
-            case Packet.Referral referral -> worker.receive(referral);
-            case Packet.NameTaken refusal -> worker.receive(refusal);
-            case Packet.OtherRelease refusal -> worker.receive(refusal);
-            case Packet.OtherCatalog refusal -> worker.receive(refusal);
-            case Packet.Offer offer -> worker.receive(offer);
-            case Packet.Orders orders -> worker.receive(orders);
+            case Packet.Referral _,
+                    Packet.NameTaken _,
+                    Packet.OtherRelease _,
+                    Packet.OtherCatalog _,
+                    Packet.Offer _,
+                    Packet.Orders _ -> worker.receive(packet);
         }
     }
 

@@ -16,11 +16,11 @@ record NodeShare(int threads, long memoryBytes) {
     private static final long YOUNG_BYTES_PER_THREAD = 24 << 20;
 
     static NodeShare of(LocalClusterLayout layout) {
-        long fairBytes = Math.max(
-                LEAST_MEMORY_BYTES, (long) (USABLE_MEMORY * Machine.memoryBytes() / layout.nodes()) - OVERHEAD_BYTES);
-        // With five members, a single job gets all nodes but three, and is still to have all cores.
-        int working = layout.members() == 5 ? layout.nodes() - 3 : layout.nodes();
-        int fairThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / working);
+        // A member is two processes.
+        long spareBytes =
+                (long) (USABLE_MEMORY * Machine.memoryBytes()) - (layout.nodes() + layout.members()) * OVERHEAD_BYTES;
+        long fairBytes = Math.max(LEAST_MEMORY_BYTES, spareBytes / layout.nodes());
+        int fairThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / layout.nodes());
         return new NodeShare(
                 layout.threads() == 0 ? fairThreads : layout.threads(),
                 layout.memoryBytes() == 0 ? fairBytes : layout.memoryBytes());

@@ -21,8 +21,17 @@ public sealed interface Report extends SessionMessage {
     /** What an attempt's coordinator says. */
     sealed interface OfAttempt extends Report {}
 
-    /** Who the worker is, and what it offers. The retention is 0 if it was given none. */
-    record Hello(Peer peer, int threads, long memoryBytes, String release, long retentionMillis) implements Report {}
+    /**
+     * Who the worker is, and what it offers. The retention is 0 if it was given none.
+     *
+     * @param isChild whether it has a process of its own, whose end leaves its node's part of the catalog running
+     */
+    record Hello(Peer peer, int threads, long memoryBytes, String release, long retentionMillis, boolean isChild)
+            implements Report {
+        public Hello(Peer peer, int threads, long memoryBytes, String release, long retentionMillis) {
+            this(peer, threads, memoryBytes, release, retentionMillis, false);
+        }
+    }
 
     /** This is its process's first session, so it holds nothing that an earlier leader gave its node. */
     record StartedAnew() implements Report {}

@@ -384,7 +384,6 @@ final class Attempts {
 
     private void broke(Attempt attempt, FailureBudget.Failure kind, String cause, TaskEnding ending) {
         long nowMillis = environment.nowMillis();
-        attempt.hosts().forEach(host -> host.attemptBrokeMillis = nowMillis);
         attempt.run.broken = new Run.Broken(attempt.hosts(), nowMillis - attempt.startedMillis, nowMillis);
         fail(attempt, fleet.local ? FailureBudget.Failure.INTERRUPTED_LOCALLY : kind, cause, ending);
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -114,19 +113,7 @@ final class CoreSharing {
         List<WorkerHost> open = closed.isEmpty()
                 ? usable
                 : usable.stream().filter(host -> !closed.contains(host)).toList();
-        shareOpen(withoutBarredMembers(open), nowMillis);
-    }
-
-    /** Leaves out the members that no run may have. Their cores would else be granted, and the runs would crowd the other nodes. */
-    private List<WorkerHost> withoutBarredMembers(List<WorkerHost> hosts) {
-        Set<WorkerHost> barred =
-                hosts.stream().filter(host -> host.catalogMember).collect(Collectors.toSet());
-        for (Iterator<Run> next = runs.all().iterator(); !barred.isEmpty() && next.hasNext(); ) {
-            barred.removeIf(next.next().unshieldedAmong(hosts, fleet)::contains);
-        }
-        return barred.isEmpty()
-                ? hosts
-                : hosts.stream().filter(host -> !barred.contains(host)).toList();
+        shareOpen(open, nowMillis);
     }
 
     /** A run that pauses after a failure is given its cores, which stay free until it starts. */
@@ -274,7 +261,7 @@ final class CoreSharing {
             if (fleet.local
                     || !change.demand().needed()
                     || attempt.handOver.isDue(attempt, change.cores(), nowMillis)) {
-                attempts.resize(attempt, Placement.shrunk(attempt.seats(), change.cores(), fleet.shield));
+                attempts.resize(attempt, Placement.shrunk(attempt.seats(), change.cores()));
             }
         } else {
             attempts.resize(attempt, Placement.grown(run, attempt.seats(), change.cores(), allowed));

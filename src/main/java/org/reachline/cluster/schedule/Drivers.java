@@ -261,8 +261,7 @@ final class Drivers {
 
     /** Leaves out the nodes that the job must not put at risk. */
     private List<WorkerHost> safeFor(ScheduledJob job, List<WorkerHost> usable) {
-        List<WorkerHost> open = fleet.shield.openTo(job, job.suspicion.any(), List.copyOf(usable));
-        return job.suspicion.mayStartOn(open, 1, 0, fleet, environment.nowMillis());
+        return job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
     }
 
     private void drive(ScheduledJob job, JobSpec spec, WorkerHost host) {

@@ -29,6 +29,9 @@ import org.reachline.platform.transport.Peer;
  * they are the last to get any, and the larger the cluster the less they get.
  */
 final class Fleet {
+    /** From this many nodes on, a member that was started as a worker takes no tasks, since they could end its part of the catalog. */
+    private static final int SPARED_PROMOTED_NODES = 8;
+
     /** From this many nodes on, members drive no jobs and hold no part of the store. */
     private static final int SPARED_MEMBERS_NODES = 12;
 
@@ -51,7 +54,6 @@ final class Fleet {
     final boolean local;
 
     final HeapTrials heapTrials = new HeapTrials();
-    final MemberShield shield;
 
     private final Peer leader;
     private final SortedMap<String, WorkerHost> hosts = new TreeMap<>();
@@ -84,7 +86,6 @@ final class Fleet {
     Fleet(Peer leader, boolean local) {
         this.leader = leader;
         this.local = local;
-        shield = new MemberShield(leader.name());
     }
 
     void setCatalog(List<Peer> members) {
@@ -236,7 +237,6 @@ final class Fleet {
     void add(WorkerHost host) {
         usableUntilMillis = Long.MIN_VALUE;
         hosts.put(host.peer().name(), host);
-        shield.noteJoined(host);
         Optional.ofNullable(missing.remove(host.peer().name()))
                 .ifPresent(node -> node.orders().forEach(host::send));
         lostAtMillis.remove(host.peer().name());
@@ -247,7 +247,6 @@ final class Fleet {
     WorkerHost remove(String name, long nowMillis) {
         usableUntilMillis = Long.MIN_VALUE;
         WorkerHost host = requireNonNull(hosts.remove(name));
-        shield.noteLost(host, size() + 1, nowMillis);
         reviewBuilds();
         noteLost(name, nowMillis);
         if (host.drained) {
@@ -324,17 +323,6 @@ final class Fleet {
         return usable;
     }
 
-    /** Is to be called before work is placed. */
-    void reviewShield(long nowMillis) {
-        boolean othersCanWork = withDisk().stream().anyMatch(host -> !isMember(host) && !host.leaving());
-        shield.review(this, catalog.size(), othersCanWork, nowMillis - quietMillis(), nowMillis);
-    }
-
-    /** Tells whether the catalog would keep its majority without one member, if all were up. */
-    boolean catalogHasSpareMember() {
-        return catalog.size() >= 3;
-    }
-
     /** Returns those whose disk has room, or all if none that takes tasks has. */
     List<WorkerHost> withDisk() {
         List<WorkerHost> present = all().stream().filter(host -> !host.drained).toList();
@@ -368,6 +356,9 @@ final class Fleet {
     }
 
     private boolean works(WorkerHost host) {
+        if (isMember(host) && !host.isChild() && size() >= SPARED_PROMOTED_NODES) {
+            return false;
+        }
         return leads(host) ? size() < DEDICATED_LEADER_NODES : size() < DEDICATED_MEMBERS_NODES || !isMember(host);
     }
 

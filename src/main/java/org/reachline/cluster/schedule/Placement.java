@@ -91,17 +91,13 @@ final class Placement {
         return cores;
     }
 
-    /**
-     * Takes cores from a group until it has this many: first those of its busiest nodes, and last its coordinator's. Shielded members come
-     * late, since the job that is to have the cores may have no further member.
-     */
-    static List<AttemptSeat> shrunk(List<AttemptSeat> group, int cores, MemberShield shield) {
+    /** Takes cores from a group until it has this many: first those of its busiest nodes, and last its coordinator's. */
+    static List<AttemptSeat> shrunk(List<AttemptSeat> group, int cores) {
         Map<WorkerHost, Integer> threads = new LinkedHashMap<>();
         group.forEach(seat -> threads.put(seat.host(), seat.threads()));
         List<AttemptSeat> worstFirst =
                 new ArrayList<>(group.subList(1, group.size()).reversed());
-        worstFirst.sort(Comparator.comparing(
-                AttemptSeat::host, Comparator.comparing(shield::covers).thenComparing(BEST_FIRST.reversed())));
+        worstFirst.sort(Comparator.comparing(AttemptSeat::host, BEST_FIRST.reversed()));
         worstFirst.add(group.getFirst());
         int surplus = AttemptSeat.coresOf(group) - cores;
         for (AttemptSeat seat : worstFirst) {

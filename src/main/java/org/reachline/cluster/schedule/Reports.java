@@ -99,7 +99,7 @@ final class Reports {
     void handle(WorkerHost host, Report report) {
         switch (report) {
             case Report.Hello _ -> {}
-            case Report.StartedAnew _ -> noteNewProcess(host);
+            case Report.StartedAnew _ -> host.startedAnew = true;
             case Report.Draining _ -> fleet.drain(host);
             case Report.Driving driving when takeover.underWay -> drivers.adopt(host, driving);
             case Report.Driving driving -> host.send(new LeaderOrder.DropJob(driving.driver()));
@@ -119,13 +119,6 @@ final class Reports {
                     host.send(new LeaderOrder.Discard(unneeded));
                 }
             }
-        }
-    }
-
-    private void noteNewProcess(WorkerHost host) {
-        host.startedAnew = true;
-        if (host.catalogMember && drivers.all().stream().anyMatch(job -> !job.ofThisLead)) {
-            fleet.shield.noteRestarted(host, now());
         }
     }
 

@@ -70,8 +70,6 @@ final class Run {
 
     private final FurthestFault furthestFault = new FurthestFault();
 
-    private boolean needsMembers;
-
     /** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */
     @Nullable
     Broken broken;
@@ -257,27 +255,8 @@ final class Run {
                 .filter(hosts -> !hosts.isEmpty());
     }
 
-    /**
-     * Finds out whether it needs more of the catalog's members than its job may have: for its {@code --spread}, for their memory, or for the one
-     * try on an only member that tells bad nodes from work that ends them. They take the place of no node that has crashed, since it may have caused that.
-     */
-    void reviewNeedOfMembers(List<WorkerHost> usable, Fleet fleet) {
-        needsMembers = suspicion.wasTriedInVain() && !fleet.catalogHasSpareMember();
-        if (spread() > 0 || hasLackedMemory()) {
-            List<WorkerHost> open = fleet.shield.openTo(task.payer(), false, usable);
-            needsMembers |= spread() > open.size() + fleet.shield.crashedNodes()
-                    || retries.coresForMemory() > WorkerHost.coresOf(open) + fleet.shield.crashedCores();
-        }
-    }
-
-    /** Returns those of some nodes that the {@link MemberShield} leaves it. */
-    List<WorkerHost> unshieldedAmong(List<WorkerHost> offered, Fleet fleet) {
-        return needsMembers ? offered : fleet.shield.openTo(task.payer(), suspicion.any(), offered);
-    }
-
     /** Returns the nodes that it may start on or grow onto. With none, it waits. */
-    List<WorkerHost> allowedAmong(List<WorkerHost> offered, Fleet fleet, long nowMillis) {
-        List<WorkerHost> usable = unshieldedAmong(offered, fleet);
+    List<WorkerHost> allowedAmong(List<WorkerHost> usable, Fleet fleet, long nowMillis) {
         return fleet.heapTrials.openTo(
                 task.waiters,
                 attempt == null

@@ -197,14 +197,10 @@ public final class Scheduler {
         if (now() < dispatchAtMillis) {
             return false;
         }
-        fleet.reviewShield(now());
         List<WorkerHost> usable = fleet.usable(now());
-        runs.all().forEach(run -> run.reviewNeedOfMembers(usable, fleet));
         dispatchAtMillis = now() + (runs.tasks().size() + RUNS_PER_NODE * usable.size()) / RUNS_PER_MILLI_OF_REST;
         clearNodesForTrials(usable);
-        drivers.dispatch(
-                () -> fleet.offCatalog(fleet.shield.preferOthers(usable)),
-                job -> !takeover.underWay || reports.mayHurry(job));
+        drivers.dispatch(() -> fleet.offCatalog(usable), job -> !takeover.underWay || reports.mayHurry(job));
         turns.review(sharing.idleCores(), now());
         if (!takeover.underWay) {
             sharing.share(usable, now());
@@ -226,7 +222,6 @@ public final class Scheduler {
             drivers.relieve(host, _ -> false);
             attempts.relieve(host);
         }
-        fleet.reviewShield(now());
         evacuation.review(now());
         drivers.review();
         drivers.all().forEach(ScheduledJob::confirmDecidersOfLongCount);

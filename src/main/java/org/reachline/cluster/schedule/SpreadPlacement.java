@@ -128,19 +128,10 @@ final class SpreadPlacement {
             List<WorkerHost> allowed = run.allowedAmong(needsAll ? responsive : usable, fleet, nowMillis);
             return new Offer(allowed, Math.clamp(allowed.size(), 1, nodes));
         }
-        List<WorkerHost> hosts = new ArrayList<>(
-                nodes <= plainNodes
-                        ? fleet.offCatalog(run.unshieldedAmong(usable, fleet))
-                        : withFewMembers(run, responsive, nodes));
+        List<WorkerHost> hosts = new ArrayList<>(nodes <= plainNodes ? fleet.offCatalog(usable) : responsive);
         hosts.removeAll(hanging);
         hosts.removeIf(tooSmall);
         return new Offer(run.roomyAmong(hosts), nodes);
-    }
-
-    /** Keeps to the members that a run's job may have, if that leaves it so many nodes. */
-    private List<WorkerHost> withFewMembers(Run run, List<WorkerHost> hosts, int nodes) {
-        List<WorkerHost> unshielded = run.unshieldedAmong(hosts, fleet);
-        return unshielded.size() >= nodes ? unshielded : hosts;
     }
 
     private long leastNodeBytes(Run run) {

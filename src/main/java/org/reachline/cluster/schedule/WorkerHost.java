@@ -47,8 +47,6 @@ final class WorkerHost {
 
     Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, Map.of());
     long heardMillis;
-    /** When an attempt that it had a part in last broke for no known cause. */
-    long attemptBrokeMillis = Long.MIN_VALUE;
     /** When one of the {@link HeapTrials} last held it. */
     long lastTrialMillis = Long.MIN_VALUE;
     /** The part of its heap that models may take. It is 0 until it has read one. */
@@ -158,14 +156,9 @@ final class WorkerHost {
         }
     }
 
-    /** Whether it drives a job, or has a part in a task that is charged to it. */
-    boolean worksFor(ScheduledJob job) {
-        for (Attempt attempt : attempts.keySet()) {
-            if (attempt.run.task.payer().equals(job)) {
-                return true;
-            }
-        }
-        return driven.contains(job);
+    /** See {@link Report.Hello}. */
+    boolean isChild() {
+        return hello.isChild();
     }
 
     boolean worksOnlyFor(ScheduledJob job) {

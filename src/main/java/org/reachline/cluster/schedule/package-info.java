@@ -13,7 +13,7 @@
  * about one speed ({@code Placement}), and {@code Evacuation} empties slow nodes. {@code ExpressLane} starts the tasks
  * of short jobs without waiting for the allocator.
  *
- * <p>{@code Reports} acts on what the workers say. {@code MemberShield} keeps each job off the catalog's majority.
+ * <p>{@code Reports} acts on what the workers say.
  *
  * <p>After a failure, {@code RetryPolicy} shapes the next attempt, and {@code CrashAttribution} judges whether the work
  * itself ends its nodes. A node that said farewell when it was stopped does not count against its work. One whose

@@ -59,6 +59,11 @@ public final class NodeWorker {
         return uplink.leader();
     }
 
+    /** Returns the offer of its latest session. */
+    public Optional<Packet.Offer> latestOffer() {
+        return uplink.latestOffer();
+    }
+
     public String release() {
         return hello.release();
     }

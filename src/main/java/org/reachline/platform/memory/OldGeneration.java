@@ -20,6 +20,11 @@ public final class OldGeneration {
         return pools.stream().anyMatch(pool -> full(pool.getCollectionUsage()) && full(pool.getUsage()));
     }
 
+    /** Counts its garbage too. */
+    public long usedBytes() {
+        return pools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+    }
+
     private static boolean full(MemoryUsage usage) {
         return usage.getMax() > 0 && usage.getUsed() > FULL_SHARE * usage.getMax();
     }

@@ -29,6 +29,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Peer self;
     private final Handlers handlers = new Handlers();
     private final Lane common;
+    private final int port;
     private final Map<Topic, Lane> ownLanes = new EnumMap<>(Topic.class);
 
     /** Listens on {@code listen}, which differs from the address in {@code self} behind a proxy or for a wildcard. */
@@ -50,7 +51,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             String thread = Ascii.toLowerCase(topic.name()) + "-links";
             ownLanes.put(topic, new Lane(thread, self, credentials, encryption, handlers));
         }
-        bind(listen);
+        port = bind(listen);
     }
 
     /** Returns a transport for a command that only calls nodes, and that no node calls. */
@@ -68,6 +69,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     @Override
     public Peer self() {
         return self;
+    }
+
+    /** Returns the port that it listens on, which the system has chosen if it was given 0. */
+    public int port() {
+        return port;
     }
 
     @Override
@@ -106,7 +112,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return ownLanes.getOrDefault(topic, common);
     }
 
-    private void bind(InetSocketAddress listen) throws IOException {
+    private int bind(InetSocketAddress listen) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(common.thread())
                 .channelFactory(() -> new NioServerSocketChannel())
@@ -132,5 +138,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
                                     bound.cause().getMessage()),
                     bound.cause());
         }
+        return ((InetSocketAddress) bound.channel().localAddress()).getPort();
     }
 }

@@ -96,7 +96,9 @@ class CrashingNodesTest {
     }
 
     @Test
-    @KnownIssue(because = "it looks like crashes, which must hold up no job", failsWith = "members lost")
+    @KnownIssue(
+            because = "the end of a whole member looks like a crash, which must hold up no job",
+            failsWith = "members lost")
     void aTaskThatEndsItsNodesWithoutASignTakesAtMostOneMember() {
         assertThat(membersLost(5, SimulatedNode::kill)).as("members lost").isLessThan(2);
     }
@@ -160,7 +162,9 @@ class CrashingNodesTest {
     }
 
     @Test
-    @KnownIssue(because = "a first attempt may have every member", failsWith = "members lost")
+    @KnownIssue(
+            because = "a first attempt may have every member, and this one ends more than their children",
+            failsWith = "members lost")
     void aTaskThatEndsItsWholeGroupLeavesTheMajority() {
         Simulation cluster = Simulation.settled(5);
         cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, 1e9)));
@@ -177,7 +181,9 @@ class CrashingNodesTest {
     }
 
     @Test
-    @KnownIssue(because = "it looks like crashes, which must hold up no job", failsWith = "members lost")
+    @KnownIssue(
+            because = "the end of a whole member looks like a crash, which must hold up no job",
+            failsWith = "members lost")
     void aJobThatEndsItsDriversWithoutASignTakesAtMostOneMemberAndOthersGoOn() {
         assertOthersGoOnBesideAJobThatEndsItsDrivers(SimulatedNode::kill);
     }

@@ -33,7 +33,7 @@ class EvacuationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"6, 0, 0.2, 6", "6, 0, 0.38, 14", "6, 4, 0.38, 14", "6, 0, 0.05, 3", "22, 0, 0.2, 4", "22, 0, 0.38, 14"
+    @CsvSource({"6, 0, 0.2, 6", "6, 0, 0.38, 14", "6, 4, 0.38, 14", "6, 0, 0.05, 3", "20, 0, 0.2, 4", "20, 0, 0.38, 14"
     })
     void aSearchWithManyStatesIsNotStoppedForAShortSlowSpell(int nodes, int spread, double speed, int seconds) {
         Simulation group = Simulation.settled(nodes);

@@ -41,7 +41,7 @@ class SchedulingTest {
     @ValueSource(ints = {24, 200})
     void theLeaderOfALargeClusterTakesNoTaskHoweverMuchWaits(int nodes) {
         Simulation cluster = Simulation.settled(nodes);
-        IntStream.range(0, 4).forEach(job -> cluster.submit("ann", NO_REUSE, tasks(job * nodes, nodes / 2, 1e9)));
+        cluster.submit("ann", NO_REUSE, tasks(0, 2 * nodes, 1e9));
 
         cluster.time.pass(20_000);
 
@@ -67,21 +67,22 @@ class SchedulingTest {
         cluster.finish(HOUR_MILLIS);
         assertThat(other.tookMillis()).isLessThan((long) newcomer.task.millisOn(16) + 4_500);
         assertThat(cluster.attempts).hasSize(2);
-        assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(98);
+        assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(99);
     }
 
+    /** The leader of so many nodes takes no task. */
     @Test
     void aGroupGivesUpItsNodesWhileItsFirstComposes() {
-        Simulation cluster = givingOneJob(20);
+        Simulation cluster = Simulation.settled(26);
         Estimate searchedBefore = new Estimate(500_000, 100);
         cluster.submit("ann", NO_REUSE, List.of(new SimulatedTask(0, 0, 60_000, 1, 1, searchedBefore, true)));
         cluster.time.pass(1_000);
-        assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(20);
+        assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(25);
         cluster.submit("bob", NO_REUSE, tasks(1, 1, 1e9));
         cluster.time.pass(8_000);
         assertThat(cluster.attempts)
                 .extracting(attempt -> attempt.group.cores())
-                .containsExactly(1, 19);
+                .containsExactly(1, 24);
     }
 
     @Test
@@ -334,17 +335,17 @@ class SchedulingTest {
 
     @Test
     void tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes() {
-        assertTwoTurnsAtMost(givingOneJob(9));
+        assertTwoTurnsAtMost(Simulation.settled(9));
     }
 
-    /** It holds for some seeds. Two of the nodes are the catalog's majority. */
+    /** It holds for some seeds. */
     @Test
     @KnownIssue(
             because = "a task may be suspended each time that the groups need a further node",
             failsWith = "the turns of a task")
     void tasksThatDoNotFitSideBySideTakeTwoTurnsAtMostWithNoNodeToSpare() {
         for (long seed = 1; seed <= 10; seed++) {
-            Simulation cluster = new Simulation(seed, 8 + 2, 1, LedgerLimits.DEFAULT);
+            Simulation cluster = new Simulation(seed, 8, 1, LedgerLimits.DEFAULT);
             cluster.time.pass(3_000);
             assertTwoTurnsAtMost(cluster);
         }
@@ -595,20 +596,18 @@ class SchedulingTest {
         assertThat(cluster.attempts).hasSize(1);
     }
 
-    /** From eight nodes on, only a spread takes all members into one group. */
-    @ParameterizedTest
-    @CsvSource({"7, 0, 26250000", "8, 8, 30000000"})
-    void aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup(int nodes, int spread, long leastStates) {
-        Simulation cluster = Simulation.settled(nodes);
-        cluster.submit("ann", spread(spread), tasks(0, 1, 3e8));
+    @Test
+    void aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup() {
+        Simulation cluster = Simulation.settled(8);
+        cluster.submit("ann", NO_REUSE, tasks(0, 1, 3e8));
         cluster.time.pass(10_000);
         long earlier = cluster.attempts.getLast().progress().states();
         cluster.time.pass(5_000);
         int before = cluster.attempts.size();
         cluster.node(cluster.catalog.leader()).crash();
         cluster.time.pass(8_000);
-        assertThat(cluster.attempts.get(before).spec.members()).hasSize(nodes - 1);
-        assertThat(earlier).isGreaterThan(leastStates).isLessThan(cluster.attempts.get(before).resumedStates);
+        assertThat(cluster.attempts.get(before).spec.members()).hasSize(7);
+        assertThat(earlier).isGreaterThan(30_000_000).isLessThan(cluster.attempts.get(before).resumedStates);
     }
 
     @Test
@@ -652,7 +651,7 @@ class SchedulingTest {
 
     @Test
     void aGroupWhoseLinksFailAgainAndAgainIsHalved() {
-        Simulation cluster = givingOneJob(16);
+        Simulation cluster = Simulation.settled(16);
         cluster.submit("ann", NO_REUSE, tasks(0, 1, 3e8));
         cluster.time.pass(8_000);
         for (int failure = 0; failure < 2; failure++) {
@@ -718,10 +717,5 @@ class SchedulingTest {
         return cluster.attempts.stream()
                 .mapToInt(attempt -> attempt.group.moves)
                 .sum();
-    }
-
-    /** Has so many nodes beside the catalog's majority, which no job gets. */
-    private static Simulation givingOneJob(int nodes) {
-        return Simulation.settled(nodes + 2);
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import com.google.common.reflect.Reflection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +11,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
@@ -28,6 +31,9 @@ final class SimulatedNode {
 
     /** The nodes that hold the store, as it was last told. */
     List<Peer> storeNodes = List.of();
+
+    /** Whether its next process works in a child. */
+    boolean hasChild;
 
     boolean diskFull;
     long extraMemoryBytes;
@@ -80,7 +86,8 @@ final class SimulatedNode {
         this.simulation = simulation;
         this.peer = peer;
         this.threads = threads;
-        life = new Life();
+        hasChild = simulation.members.contains(peer);
+        life = new Life(null);
     }
 
     long memoryBytes() {
@@ -133,7 +140,22 @@ final class SimulatedNode {
 
     void restart() {
         crash();
-        life = new Life();
+        life = new Life(null);
+    }
+
+    /** Ends the process that does the work, as a job may. A member tells the leader of that, and starts another at once. */
+    void endWork(Consumer<SimulatedNode> ending) {
+        if (!life.isChild) {
+            ending.accept(this);
+            return;
+        }
+        life.worker
+                .latestOffer()
+                .ifPresent(offer -> life.send(offer.leader(), new Packet.Farewell(offer.session(), true)));
+        simulation.time.pass(10);
+        Life ended = life;
+        ended.alive = false;
+        life = new Life(ended.parent);
     }
 
     void pause(long millis) {
@@ -147,6 +169,16 @@ final class SimulatedNode {
         kill();
     }
 
+    /** What a member keeps when its child ends. It passes each call on to the latest. */
+    private static final class Parent {
+        Life life;
+        Roles roles;
+
+        <T> T view(Class<T> type, Supplier<T> latest) {
+            return Reflection.newProxy(type, (_, method, arguments) -> method.invoke(latest.get(), arguments));
+        }
+    }
+
     /** One process. Its events run in order, and not while it is paused. */
     final class Life implements ClusterEnvironment {
         /** The processor time that each parked run still needs. */
@@ -158,6 +190,8 @@ final class SimulatedNode {
         /** The threads that each attempt has here. */
         final Map<SimulatedAttempt, Integer> seated = new HashMap<>();
 
+        private final boolean isChild = hasChild;
+        private final Parent parent;
         private final NodeWorker worker;
         private final Queue<Runnable> ready = new ArrayDeque<>();
         private boolean alive = true;
@@ -166,20 +200,27 @@ final class SimulatedNode {
         private boolean compiled;
         private boolean hungUp;
 
-        private Life() {
+        private Life(Parent survivor) {
             worker = new NodeWorker(
-                    new Report.Hello(peer, threads, memoryBytes(), release, retentionMillis),
+                    new Report.Hello(peer, threads, memoryBytes(), release, retentionMillis, isChild),
                     simulation.members,
                     simulation.time.random.nextLong(),
                     new SimulatedEngine(simulation, this),
                     this);
-            roles = new Roles(
-                    peer,
-                    simulation.catalog.viewOf(peer, catalogId),
-                    SimulatedCatalog.NO_LEFTOVERS,
-                    worker,
-                    this,
-                    simulation.limits);
+            parent = survivor == null ? new Parent() : survivor;
+            parent.life = this;
+            if (survivor == null) {
+                parent.roles = new Roles(
+                        peer,
+                        simulation.catalog.viewOf(peer, catalogId),
+                        SimulatedCatalog.NO_LEFTOVERS,
+                        isChild
+                                ? parent.view(Worker.class, () -> new OwnWorker(parent.life.worker, parent.life))
+                                : new OwnWorker(worker, this),
+                        isChild ? parent.view(ClusterEnvironment.class, () -> parent.life) : this,
+                        simulation.limits);
+            }
+            roles = parent.roles;
             after(simulation.time.random.nextLong(TICK_MILLIS), this::tick);
         }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
+import java.util.stream.Collectors;
 
 /** What can be done to a node's process on this machine. */
 public enum NodeFault {
@@ -51,8 +52,10 @@ public enum NodeFault {
                 rest() { read -rt "$1"; (($? > 128)); }
                 while kill -STOP $1 && rest $3 && kill -CONT $1 && rest $2; do :; done
                 """;
-        Process shell = new ProcessBuilder(
-                        "bash", "-c", script, "throttle", String.valueOf(node.pid()), seconds(running), seconds(paused))
+        String pids = Testbed.withChildren(node)
+                .map(process -> String.valueOf(process.pid()))
+                .collect(Collectors.joining(" "));
+        Process shell = new ProcessBuilder("bash", "-c", script, "throttle", pids, seconds(running), seconds(paused))
                 .redirectError(Redirect.DISCARD)
                 .start();
         return () -> {

@@ -62,8 +62,9 @@ final class Testbed implements AutoCloseable {
         }
         arguments.addAll(setup.checkOptions());
         models.forEach(model -> arguments.add(model.toAbsolutePath().toString()));
-        List<ProcessHandle> nodes =
-                cluster.isPresent() ? List.copyOf(processes().values()) : List.of();
+        List<ProcessHandle> nodes = cluster.isPresent()
+                ? processes().values().stream().flatMap(Testbed::withChildren).toList()
+                : List.of();
         TimedRun run = TimedRun.of(command(arguments), nodes);
         if (run.output().size() != models.size()) {
             throw new IOException("check ended with exit code " + run.exitCode() + " after "
@@ -71,6 +72,11 @@ final class Testbed implements AutoCloseable {
         }
         return CheckRun.parse(
                 run, cluster.isPresent() && nodes.isEmpty() ? run.usage().wallOnly() : run.usage());
+    }
+
+    /** A catalog member works in a child process. */
+    static Stream<ProcessHandle> withChildren(ProcessHandle node) {
+        return Stream.concat(Stream.of(node), node.children());
     }
 
     @Override

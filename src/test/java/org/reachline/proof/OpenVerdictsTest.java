@@ -15,7 +15,6 @@ import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Resources;
 import org.reachline.model.language.ModelReader;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.walk.WalkDecider;
 

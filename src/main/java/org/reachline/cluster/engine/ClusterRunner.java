@@ -171,7 +171,6 @@ public final class ClusterRunner implements TaskRunner {
         Estimate estimate =
                 options.verdictsOnly() && !QuickCounts.isSmall(model.model()) ? DECIDING_A_LINE : Estimate.UNKNOWN;
         return decideUnlessStored(
-                model,
                 task,
                 TaskSpec.deciding(task, options.reuse(), options.reuse() ? "" : job, estimate, requests.isLocal()));
     }
@@ -180,12 +179,10 @@ public final class ClusterRunner implements TaskRunner {
     public TaskRun tryDeciding(ParsedModel model, CheckOptions options) {
         byte[] task = ModelBytes.of(model);
         return decideUnlessStored(
-                model,
-                task,
-                TaskSpec.tryingToDecide(task, options.reuse(), options.reuse() ? "" : job, requests.isLocal()));
+                task, TaskSpec.tryingToDecide(task, options.reuse(), options.reuse() ? "" : job, requests.isLocal()));
     }
 
-    private TaskRun decideUnlessStored(ParsedModel model, byte[] task, TaskSpec spec) {
+    private TaskRun decideUnlessStored(byte[] task, TaskSpec spec) {
         RequestedRun request = new RequestedRun(requests, open);
         lookups.execute(() -> (spec.options().reuse() ? planner.deciders().stored(task) : Optional.<Answer>empty())
                 .ifPresentOrElse(

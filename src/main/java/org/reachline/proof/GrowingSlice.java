@@ -6,6 +6,7 @@ import static org.reachline.proof.StationGraph.union;
 import static org.reachline.proof.StationGraph.without;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,10 +14,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.CoverNet;
 import org.reachline.proof.cover.CoverQuery;
+import org.reachline.proof.cover.Turns;
 import org.reachline.proof.cover.WaitQuery;
 import org.reachline.proof.cover.WaitSides;
 import org.reachline.proof.line.Cover;
@@ -33,6 +34,7 @@ import org.reachline.proof.line.StayLimit;
  */
 final class GrowingSlice {
     static final String WITH_LIMITS = "a chain of time limits";
+    static final String WITH_TURNS = "the turns at a shared station";
 
     private final StayProofs stays;
     private final ModeCluster cluster;
@@ -49,6 +51,8 @@ final class GrowingSlice {
 
     private int zonesOutside = 1;
     private int zonesInside = WaitProof.zonesInside(1);
+    private Optional<TurnLimit> turns = Optional.empty();
+    private boolean hasTriedTurns;
     private Fires shown;
     private boolean hasCompetitors;
     private boolean isHopeless;
@@ -114,16 +118,25 @@ final class GrowingSlice {
             restingMode = NONE;
             Rung rung = cluster.rungs.ofSlice(goal.own, exact, slice, mostWork).withZones(zonesOutside);
             Reads reads = new Reads(
-                    Stream.concat(stays.excuses().stream(), limits.stream().map(StayLimit::condition))
+                    Streams.concat(
+                                    stays.excuses().stream(),
+                                    limits.stream().map(StayLimit::condition),
+                                    turns.stream().flatMap(own -> own.turns().stream()))
                             .toList(),
                     List.of(shown));
             CoverBuilder builder = cluster.newCover(rung, Reads.allOf(List.of(goal.reads, reads)));
             WaitQuery query = new WaitQuery(
-                    sides.apply(builder, stays.limit(builder, limits())), false, limit, zonesOutside, zonesInside);
+                    sides.apply(builder, stays.limit(builder, limits())),
+                    false,
+                    limit,
+                    zonesOutside,
+                    zonesInside,
+                    turns.map(own -> own.in(builder)).orElse(Turns.NONE));
             Cover cover = builder.build();
             WaitQuery.TimeBound times = cluster.ask(cover, query, rung).orElse(null);
             if (times != null && times.proved()) {
-                return Optional.of(new Bound(limits.isEmpty() ? rung.words() : WITH_LIMITS, cover, times));
+                return Optional.of(new Bound(
+                        turns.isPresent() ? WITH_TURNS : limits.isEmpty() ? rung.words() : WITH_LIMITS, cover, times));
             }
             boolean goesOn = times == null
                     ? coarsen()
@@ -201,7 +214,18 @@ final class GrowingSlice {
             return false;
         }
         return lacking.size() == holdups.all().size()
-                && (grow(holdups.competitors()) || grow(behindLimits) || (isFinite && (showDealings() || addZones())));
+                && (limitTurns(holdups, late)
+                        || grow(holdups.competitors())
+                        || grow(behindLimits)
+                        || (isFinite && (showDealings() || addZones())));
+    }
+
+    /** It is tried once. If it does not help, the users themselves join the slice. */
+    private boolean limitTurns(Holdups holdups, LateMarking late) {
+        List<Integer> grants = holdups.grantsToOthers();
+        turns = hasTriedTurns || grants.isEmpty() ? Optional.empty() : TurnLimit.prove(stays, late, grants, mostWork);
+        hasTriedTurns |= !grants.isEmpty();
+        return turns.isPresent();
     }
 
     /** Each user of a shared station gets a limit on its turn, since a slice with all of them would be too large. */

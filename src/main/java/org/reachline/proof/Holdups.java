@@ -64,6 +64,20 @@ final class Holdups {
         return stations;
     }
 
+    /** Returns the transitions of one exact station by which stations outside the slice take those tokens. */
+    List<Integer> grantsToOthers() {
+        List<Integer> all = met.stream()
+                .filter(index -> late.isExact(mode.stationOf()[index]))
+                .boxed()
+                .flatMap(late::rivalsOf)
+                .distinct()
+                .filter(rival -> !without(late.neededBy(rival), late.slice).isEmpty())
+                .toList();
+        return all.stream()
+                .filter(index -> mode.stationOf()[index] == mode.stationOf()[all.getFirst()])
+                .toList();
+    }
+
     private void add(int transition) {
         if (!met.get(transition)) {
             met.set(transition);

@@ -68,6 +68,10 @@ final class StayProofs {
         this.wanted = wanted;
     }
 
+    boolean isLocal() {
+        return waits.family.isLocal();
+    }
+
     List<LineCondition> excuses() {
         return cluster.modes.stream().map(waits::excuseIn).distinct().toList();
     }

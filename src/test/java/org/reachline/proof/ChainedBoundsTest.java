@@ -140,6 +140,39 @@ class ChainedBoundsTest {
         assertThat(proofs.size()).as("%s", proofs).isEqualTo(2);
     }
 
+    /** The wait of u1 holds just if u2 and u3 come once each. That takes 6, and u2 can come again if it pauses for no more than 3. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | 20 | CLAIM |
+            false | 3  | CLAIM |
+            false | 20 | CLAIM | switch again : M -> M when lock.free keep lock, u1, u3
+            false | 20 | CLAIM | N { }  switch once : M -> N when u2.using keep u1, u3  initial M
+            true  | 20 |       | CLAIM
+            false | 20 |       | CLAIM  N { instance u1 : User(1, 20, 1) }  switch once : M -> N when u2.resting and u1.asking and lock.free  initial M
+            """)
+    void eachUserComesOnceWithinAWaitOnlyIfItsPauseIsLonger(
+            boolean holds, int pause, @Nullable String inside, @Nullable String rest) {
+        compare("""
+                module User(hold, pause, early) { input condition granted  output condition request = asking or using
+                  place resting = 1 - early, asking = early, using
+                  transition ask : resting[pause, pause] -> asking  transition begin : asking -> using when granted
+                  transition finish : using[hold, hold] -> resting }
+                module Lock { input condition request[1..3]  place free = 1
+                  for k in 1..3 { output condition grant[k] = owner[k]  place owner[k]
+                    transition give[k] : free -> owner[k] when request[k]  transition back[k] : owner[k] -> free when not request[k] } }
+                configuration M { instance lock : Lock  instance u1 : User(1, 20, 1)  instance u2 : User(3, %d, 1)  instance u3 : User(3, 20, 1)
+                  connect u1.request -> lock.request[1]  connect u2.request -> lock.request[2]  connect u3.request -> lock.request[3]
+                  connect lock.grant[1] -> u1.granted  connect lock.grant[2] -> u2.granted  connect lock.grant[3] -> u3.granted
+                  %s }
+                %s
+                """.formatted(pause, Strings.nullToEmpty(inside), Strings.nullToEmpty(rest))
+                .replace("CLAIM", "property claim : u1.asking leads to u1.using within 6")
+                .replace("N {", "configuration N extends M {"));
+
+        assertThat(proofs.count("bounded")).isEqualTo(holds ? 1 : 0);
+        assertThat(proofs.contains(GrowingSlice.WITH_TURNS)).as("%s", proofs).isEqualTo(holds);
+    }
+
     /** The user never asks, or always does. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -207,6 +240,12 @@ class ChainedBoundsTest {
     void onChainsNoBoundIsTooLowAndManyAreExact() {
         compareEach(60, RandomChains::text);
         assertThat(proofs.count(EXACT)).as("%s", proofs).isGreaterThan(proofs.count("bounded") / 10);
+    }
+
+    @Test
+    void atArbitersThatGrantInAnyOrderNoBoundIsTooLow() {
+        compareEach(30, RandomArbiters::text);
+        assertThat(proofs.count(GrowingSlice.WITH_TURNS)).as("%s", proofs).isGreaterThan(proofs.count("bounded") / 10);
     }
 
     @Test

@@ -26,6 +26,11 @@ interface RunObserver {
     /** Returns how many zones a marking with this tag may have, before they are replaced by their hull. */
     int mostZones(int tag);
 
+    /** Whether any run can take a move at these moments, as far as a lemma on the observer's clock tells. */
+    default boolean allows(int target, int after, int[] moments, int rows) {
+        return true;
+    }
+
     /** Runs can take a move at these moments, and then have the tag {@code after}, perhaps with {@link #RESTART}. */
     default void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {}
 

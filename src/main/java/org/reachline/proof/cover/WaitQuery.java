@@ -17,11 +17,18 @@ import org.reachline.model.ordering.DisjointSets;
  * @param limit the search ends without a proof once the bound is beyond this
  * @param zonesOutside the most zones of a marking while no wait is open
  * @param zonesInside the same during a wait. One hull there loses how the wait's time relates to the other clocks.
+ * @param turns serves only an upper bound
  */
-public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zonesOutside, int zonesInside)
+public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zonesOutside, int zonesInside, Turns turns)
         implements CoverQuery<WaitQuery.TimeBound>, BreakableQuery {
     private static final int CLOSED = 0;
+
+    /** The {@link Turns} that have ended within the wait are added to it. */
     private static final int OPEN = 1;
+
+    public WaitQuery(WaitSides sides, boolean shortest, long limit, int zonesOutside, int zonesInside) {
+        this(sides, shortest, limit, zonesOutside, zonesInside, Turns.NONE);
+    }
 
     /** The time means nothing unless it is proved. A lower bound of {@link Long#MAX_VALUE} says that no response comes.
      *
@@ -38,7 +45,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
     @Override
     public TimeBound answer(CoverSearch search) {
-        CoverGraph graph = search.newSortedGraph(horizon(), sides.fixed());
+        CoverGraph graph = search.newSortedGraph(horizon(), sides.fixed(turns.underWay()));
         Watch watch = shortest ? new ShortestWatch(this, graph) : new LongestWatch(this, graph);
         search.run(graph, watch);
         if (watch.late == NONE) {
@@ -106,23 +113,23 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
             if (graph.holds(sides.answers(), target)) {
                 return CLOSED;
             }
-            boolean goesOn = tag == OPEN && sides.continues(move);
+            boolean goesOn = tag >= OPEN && sides.continues(move);
             boolean begins = sides.beginsIn(graph, target)
                     || (sides.triggers(graph, source, move) && !sides.answersItself(graph, source, move));
             if (begins && (query.shortest || !goesOn)) {
                 return OPEN | RESTART;
             }
-            return goesOn ? OPEN : CLOSED;
+            return goesOn ? OPEN + query.turns.endedAfter(tag - OPEN, graph, source, move, target) : CLOSED;
         }
 
         @Override
         public boolean hasClock(int tag) {
-            return tag == OPEN;
+            return tag >= OPEN;
         }
 
         @Override
         public int mostZones(int tag) {
-            return tag == OPEN ? query.zonesInside : query.zonesOutside;
+            return tag >= OPEN ? query.zonesInside : query.zonesOutside;
         }
     }
 
@@ -134,12 +141,22 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
             super(query, graph);
         }
 
+        private static boolean goesOn(int after) {
+            return after >= OPEN && after < RESTART;
+        }
+
+        @Override
+        public boolean allows(int target, int after, int[] moments, int rows) {
+            return !goesOn(after)
+                    || query.turns.allow(after - OPEN, graph, target, OpenZones.highest(moments, rows, rows - 1));
+        }
+
         @Override
         public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
-            if (move.mayLoop() && tag == OPEN && after == OPEN) {
+            if (move.mayLoop() && tag >= OPEN && goesOn(after)) {
                 urgentSwitches.putEdge(source, target);
             }
-            if (tag == OPEN && move.change() != null && sides.continues(move)) {
+            if (tag >= OPEN && move.change() != null && sides.continues(move)) {
                 int mode = graph.mode(target);
                 oldest[mode] = Math.max(oldest[mode], OpenZones.highest(moments, rows, rows - 1));
             }
@@ -147,7 +164,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
         @Override
         public void reached(int tag, int marking, int[] moments, int rows) {
-            if (tag == OPEN) {
+            if (tag >= OPEN) {
                 int age = OpenZones.highest(moments, rows, rows - 1);
                 int mode = graph.mode(marking);
                 oldest[mode] = Math.max(oldest[mode], age);
@@ -176,14 +193,14 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
         @Override
         public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
-            if (tag == OPEN) {
+            if (tag >= OPEN) {
                 time = Math.max(time, OpenZones.highest(moments, rows, rows - 1));
             }
         }
 
         @Override
         public void reached(int tag, int marking, int[] moments, int rows) {
-            if (tag == OPEN) {
+            if (tag >= OPEN) {
                 time = OpenZones.highest(moments, rows, rows - 1) == OpenZones.INFINITE ? OpenZones.INFINITE : time;
                 OpenZones.dropLowerBounds(moments, rows, rows - 1);
             }
@@ -211,14 +228,14 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
             boolean mayAnswer = graph.holds(sides.mayAnswer(), target);
             if (sides.triggers(graph, source, move) && (mayAnswer || sides.answersItself(graph, source, move))) {
                 time = 0;
-            } else if (tag == OPEN && (move.has(sides.response()) || (mayAnswer && sides.continues(move)))) {
+            } else if (tag >= OPEN && (move.has(sides.response()) || (mayAnswer && sides.continues(move)))) {
                 time = Math.min(time, OpenZones.lowest(moments, rows - 1));
             }
         }
 
         @Override
         public void reached(int tag, int marking, int[] moments, int rows) {
-            if (tag == OPEN) {
+            if (tag >= OPEN) {
                 OpenZones.raiseUpperBounds(moments, rows, rows - 1, OpenZones.INFINITE);
             }
         }

@@ -16,8 +16,13 @@ import java.util.List;
 public record WaitSides(int begins, int trigger, int answers, int mayAnswer, int response, int isCycle, int carries) {
     /** Returns all that it names. */
     CoverStructure.Fixed fixed() {
+        return fixed(CoverQuery.NONE);
+    }
+
+    /** Returns that, and one more fact. */
+    CoverStructure.Fixed fixed(int fact) {
         return new CoverStructure.Fixed(
-                List.of(begins, answers, mayAnswer, isCycle), List.of(trigger, response), List.of());
+                List.of(begins, answers, mayAnswer, isCycle, fact), List.of(trigger, response), List.of());
     }
 
     /** Whether a move does not end a wait, unless its target does. */

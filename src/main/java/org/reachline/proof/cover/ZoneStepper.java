@@ -96,7 +96,7 @@ final class ZoneStepper implements Consumer<int[]> {
         }
         int next = graph.follow(source, edge);
         int after = graph.isImpossible(next) ? RunObserver.REJECTED : observer.tagAfter(sourceTag, source, move, next);
-        if (after == RunObserver.REJECTED) {
+        if (after == RunObserver.REJECTED || !observer.allows(next, after, moments, rows)) {
             return;
         }
         observer.moved(sourceTag, source, move, next, after, moments, rows);

@@ -23,6 +23,8 @@ sealed interface ChildRequest {
     record Found(byte @Nullable [] value) {}
 
     /**
+     * How the child's worker stands.
+     *
      * @param leader the one that it hears
      * @param lastLeader that of its latest session, which has the number {@code session}
      * @param handsOver is true until it has begun to leave and is done with that

@@ -1,5 +1,7 @@
 package org.reachline.proof;
 
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashCode;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
@@ -57,6 +59,13 @@ final class CoverKeys {
         key.writeText(kind);
         List.of(data).forEach(key::write);
         return Arrays.copyOf(key.bytes, key.length);
+    }
+
+    /** Is equal just for equal data, of the kinds that {@link #heapBytesOf} takes. */
+    static HashCode digestOf(Object data) {
+        CoverKeys key = new CoverKeys();
+        key.write(data);
+        return Hashing.sha256().hashBytes(key.bytes, 0, key.length);
     }
 
     /** Returns about what some data takes on the heap. It is made of what covers are made of, and of texts. */

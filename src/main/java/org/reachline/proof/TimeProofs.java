@@ -111,7 +111,7 @@ final class TimeProofs {
                 new Paths(line, modes, switches, rare, growing),
                 () -> new ZenoProof(line, rare)
                         .suspects(
-                                modes, switches.stream().mapToObj(leaving::get).toList(), growing),
+                                modes, switches.stream().mapToObj(leaving::get).toList(), growing, cluster.runs.kept),
                 found -> List.of(rare, found.stream().toList()));
     }
 

@@ -121,7 +121,7 @@ final class UnitedNet {
      * @param unknown places that switches may fill and empty at any time
      * @param growing places that are not known to be bounded
      */
-    BitSet recurring(BitSet candidates, BitSet unknown, BitSet growing) {
+    BitSet recurring(BitSet candidates, BitSet unknown, BitSet growing, KeptWork kept) {
         // A place whose declared tokens vary gets two, so that it is taken for no part of a machine with one token.
         List<Place> places = IntStream.range(0, mostTokens.length)
                 .mapToObj(place -> new Place(
@@ -134,7 +134,13 @@ final class UnitedNet {
             transitions.add(freeTransition(List.of(), List.of(new Put(place, 1))));
         });
         Configuration net = new Configuration("", places, transitions, List.of(), List.of(), Location.NONE);
-        return TimeLockProof.loopsOf(net, growing, index -> index >= members.size() || candidates.get(index))
+        BitSet free = (BitSet) candidates.clone();
+        free.set(members.size(), transitions.size());
+        // The net has no times, so the products of one line share it.
+        return kept.get(
+                        List.of(UnitedNet.class, CoverKeys.digestOf(List.of(places, transitions, growing, free))),
+                        () -> TimeLockProof.loopsOf(net, growing, free::get),
+                        loops -> loops)
                 .get(0, members.size());
     }
 

@@ -48,7 +48,7 @@ final class ZenoProof {
      *
      * @param growing the line's places that are not known to be bounded in all those modes
      */
-    Optional<Fires> suspects(List<Integer> modes, List<LineSwitch> switches, BitSet growing) {
+    Optional<Fires> suspects(List<Integer> modes, List<LineSwitch> switches, BitSet growing, KeptWork kept) {
         List<LineSwitch> keeping =
                 switches.stream().filter(LineSwitch::keepsAnything).toList();
         if (mayStartAgainAndAgain(modes, switches, graphOf(modes, keeping))) {
@@ -59,7 +59,7 @@ final class ZenoProof {
         List<List<Integer>> suspects = new ArrayList<>(line.noTransitions().transitions());
         for (Set<Integer> part : StrongParts.of(graphOf(modes, recurring))) {
             UnitedNet net = new UnitedNet(line, part, rare);
-            BitSet own = suspectsWithin(part, net, leaving(part, bySource), growing);
+            BitSet own = suspectsWithin(part, net, leaving(part, bySource), growing, kept);
             part.forEach(mode -> suspects.set(mode, net.transitionsOf(own, mode)));
         }
         return Optional.of(new Fires(suspects));
@@ -166,7 +166,7 @@ final class ZenoProof {
         return Graphs.hasCycle(restarts);
     }
 
-    private BitSet suspectsWithin(Set<Integer> part, UnitedNet net, List<LineSwitch> leaving, BitSet growing) {
+    private BitSet suspectsWithin(Set<Integer> part, UnitedNet net, List<LineSwitch> leaving, BitSet growing, KeptWork kept) {
         BitSet restarted = new BitSet();
         for (LineSwitch change : leaving) {
             Interruption.poll();
@@ -181,12 +181,12 @@ final class ZenoProof {
                 .toList();
         BitSet unknown = new BitSet();
         stations.forEach(unknown::or);
-        BitSet recurring = net.recurring(net.undelayed(), unknown, growing);
+        BitSet recurring = net.recurring(net.undelayed(), unknown, growing, kept);
         return recurring.isEmpty()
                         || stations.stream()
                                 .anyMatch(places ->
                                         net.afterStartOf(places, recurring).mayChange(places))
                 ? recurring
-                : net.recurring(recurring, new BitSet(), growing);
+                : net.recurring(recurring, new BitSet(), growing, kept);
     }
 }

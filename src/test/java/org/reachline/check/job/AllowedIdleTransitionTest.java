@@ -1,5 +1,7 @@
 package org.reachline.check.job;
 
+import org.reachline.model.DeclaredTransition;
+import org.reachline.decide.IdleTransitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -60,5 +62,19 @@ class AllowedIdleTransitionTest {
         new Ladder().decide(board, Resources.of(1, 1 << 26));
 
         assertThat(board.neverFiring(0).isEmpty()).isTrue();
+    }
+
+    @Test
+    void aTransitionIsInDoubtOnlyIfAConfigurationThatJudgesItHasIt() {
+        Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources("""
+                module Lamp { place dark = 1  transition blink : dark[2, 3] -> dark }
+                initial Trial
+                configuration Trial { instance both : Lamp  instance spare : Lamp }
+                configuration Run { instance both : Lamp }
+                switch begin : Trial -> Run
+                allow never_fires in Trial
+                """))));
+
+        assertThat(new IdleTransitions(board).inDoubt()).extracting(DeclaredTransition::path).containsExactly("both.blink");
     }
 }

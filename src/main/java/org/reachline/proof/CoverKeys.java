@@ -1,7 +1,7 @@
 package org.reachline.proof;
 
-import com.google.common.hash.Hashing;
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;

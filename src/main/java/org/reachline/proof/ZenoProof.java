@@ -166,7 +166,8 @@ final class ZenoProof {
         return Graphs.hasCycle(restarts);
     }
 
-    private BitSet suspectsWithin(Set<Integer> part, UnitedNet net, List<LineSwitch> leaving, BitSet growing, KeptWork kept) {
+    private BitSet suspectsWithin(
+            Set<Integer> part, UnitedNet net, List<LineSwitch> leaving, BitSet growing, KeptWork kept) {
         BitSet restarted = new BitSet();
         for (LineSwitch change : leaving) {
             Interruption.poll();

@@ -14,7 +14,7 @@ class SafetyTrapsTest {
     private static final String TRAYS = """
             module Tray(leaks) { place bare = 1, laden, wet
               transition fill : bare[1, 2] -> laden  transition clear : laden[1, 2] -> bare
-              if leaks == 1 { transition leak : laden[2, 2] -> bare + wet when not wet } }
+              transition leak : laden[3 - leaks, 3] -> bare + wet when not wet }
             """;
 
     private final ProofComparison ladder = new ProofComparison();
@@ -54,16 +54,16 @@ class SafetyTrapsTest {
         assertThat(board.matters(new Question.NeverTriggered(1))).isTrue();
     }
 
-    /** The same step forces more once a flag is set, whose bit comes before those of many other places that the step reads. */
+    /** The same step forces more once a flag is set, which may be one of more places than a word has bits. */
     @Test
     void aStepIsNotRememberedAcrossTokensThatChangeWhatItForces() {
-        for (String way : new String[] {"calm -> alarm on tick when armed", "armed -> alarm on tick"}) {
-            for (int others : new int[] {1, 70}) {
+        for (String way : new String[] {"calm -> alarm when armed on tick", "armed -> alarm on tick"}) {
+            for (int others : new int[] {1, 55}) {
                 ladder.compare("""
                         module Clock { output event tick = beat  place on_ = 1  transition beat : on_[1, inf] -> on_ }
-                        module Trap { input event tick  place armed, safe = 1, calm = 1, alarm, spare[1..%1$d]
+                        module Trap { input event tick  place spare[1..%1$d], armed, safe = 1, calm = 1, alarm, more[1..%1$d]
                           transition arm : safe[3, inf] -> armed  transition spring : %2$s
-                          for k in 1..%1$d { transition stir[k] : spare[k] -> spare[k] on tick }
+                          for k in 1..%1$d { transition stir[k] : spare[k] + more[k] -> spare[k] on tick }
                           invariant quiet : not alarm }
                         configuration Line { instance trap : Trap  instance clock : Clock  connect clock.tick -> trap.tick }
                         """.formatted(others, way), way);

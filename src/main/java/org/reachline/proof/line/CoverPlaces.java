@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import org.reachline.proof.cover.Logic;
 
 /**
  * The places of a cover, and the line's conditions in their terms. An exact station brings its own places. An interface brings one for each
- * phase, and then one for each observable, which is marked while that holds. If some of its edges leave its phase alone, one more place lets only one edge fire in a step. Immutable.
+ * phase, and then one for each observable, which is marked while that holds. If some of its edges leave its phase alone, one more place lets only one edge fire in a step. One thread uses it at a time.
  */
 final class CoverPlaces {
     private static final int OF_INTERFACE = -1;
@@ -35,6 +36,9 @@ final class CoverPlaces {
     private final int[] firstOfStation;
     /** For each place of an exact station, the cover's. */
     private final int[] ofLinePlace;
+
+    /** The modes of a cover mostly have the same guards, and each takes time for all values of its unknown tests. */
+    private final Map<Formula, Formula> sureGuards = new HashMap<>();
 
     CoverPlaces(StationLine line, BitSet exact, Map<Integer, StationInterface> interfaces) {
         this.line = line;
@@ -199,6 +203,10 @@ final class CoverPlaces {
 
     /** Returns where a guard over the line's places holds for each value of each of its tests of missing stations. */
     Formula surelyWhateverIsMissing(Formula guard) {
+        return sureGuards.computeIfAbsent(guard, this::withoutMissingTests);
+    }
+
+    private Formula withoutMissingTests(Formula guard) {
         Set<Formula.Comparison> unknown = new LinkedHashSet<>();
         Formula rest = Logic.replace(guard, test -> {
             if (test.places().anyMatch(place -> !inside.get(line.stationOf(place)))) {

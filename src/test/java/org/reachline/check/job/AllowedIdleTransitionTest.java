@@ -1,14 +1,14 @@
 package org.reachline.check.job;
 
-import org.reachline.model.DeclaredTransition;
-import org.reachline.decide.IdleTransitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.reachline.decide.Board;
+import org.reachline.decide.IdleTransitions;
 import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Resources;
+import org.reachline.model.DeclaredTransition;
 import org.reachline.model.language.ModelReader;
 import org.reachline.proof.Ladder;
 import org.reachline.semantics.warning.Warning;
@@ -75,6 +75,8 @@ class AllowedIdleTransitionTest {
                 allow never_fires in Trial
                 """))));
 
-        assertThat(new IdleTransitions(board).inDoubt()).extracting(DeclaredTransition::path).containsExactly("both.blink");
+        assertThat(new IdleTransitions(board).inDoubt())
+                .extracting(DeclaredTransition::path)
+                .containsExactly("both.blink");
     }
 }

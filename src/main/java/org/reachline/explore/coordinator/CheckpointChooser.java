@@ -76,11 +76,11 @@ final class CheckpointChooser {
         firstEncoding = Optional.of(encoding);
     }
 
-    /** Gives the best use of the mustered workers, or nothing if that is to dismiss them. It waits for no holder. */
+    /** Gives the best use of the mustered workers, or nothing if that is to dismiss them. */
     void planRepair(Muster muster, Consumer<Optional<RepairPlan>> then) {
         ReaderPatience none = new ReaderPatience(0, List.of(), absentMillis);
         Consumer<Optional<Checkpoints.Saved>> choose = newest -> {
-            Optional<RepairPlan> plan = RepairPlan.choose(session.space(), muster, newest, none);
+            Optional<RepairPlan> plan = new RepairChoice(session.space(), muster, newest, patience()).choose();
             plan.flatMap(RepairPlan::checkpoint)
                     .ifPresent(saved -> noteBasis(saved.pointer().id().manifest()));
             then.accept(plan);
@@ -90,6 +90,7 @@ final class CheckpointChooser {
             return;
         }
         Pointer pointer = checkpoints.committed().getFirst();
+        choosePatienceFor(pointer);
         finder = new FileFinder(
                 session,
                 coordinator,
@@ -136,11 +137,16 @@ final class CheckpointChooser {
         LOG.debug("Run {} in attempt {} starts from {}", session.run(), session.attempt(), basis);
     }
 
-    private void read(Pointer pointer, Consumer<Manifest> then) {
-        List<Assignment.Member> group = members.get();
-        int threads = group.stream().mapToInt(Assignment.Member::threads).sum();
+    private void choosePatienceFor(Pointer pointer) {
+        int threads =
+                members.get().stream().mapToInt(Assignment.Member::threads).sum();
         patienceNanos =
                 Math.clamp(pointer.busyNanos() / Math.max(1, threads), LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+    }
+
+    private void read(Pointer pointer, Consumer<Manifest> then) {
+        List<Assignment.Member> group = members.get();
+        choosePatienceFor(pointer);
         FileFinder reading = new FileFinder(
                 session,
                 coordinator,

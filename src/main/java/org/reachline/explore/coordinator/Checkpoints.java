@@ -137,7 +137,7 @@ final class Checkpoints {
         basis = new Saved(pointer, manifest);
     }
 
-    /** The owners go on with these logs after a rollback. */
+    /** The owners go on with these logs after a repair. */
     void keepLogs(List<String> prefixes) {
         earlierLogs = prefixes;
     }
@@ -273,10 +273,13 @@ final class Checkpoints {
                 .map(StoredFile::name)
                 .collect(Collectors.toSet());
         superseded.removeIf(file -> needed.contains(file.name()));
+        // Until a checkpoint is committed, a later attempt may go on with the tables and the logs of any earlier one.
+        Stream<CheckpointId> keptIds = kept.isEmpty() && mostKept > 0
+                ? Stream.of(CheckpointId.BEFORE_ALL)
+                : kept.stream().map(Pointer::id);
         Sweep sweep = new Sweep(
                 next,
-                Stream.concat(kept.stream().map(Pointer::id), Stream.ofNullable(inDoubt))
-                        .toList(),
+                Stream.concat(keptIds, Stream.ofNullable(inDoubt)).toList(),
                 Stream.concat(earlierLogs.stream(), kept.stream().flatMap(one -> one.earlierLogs().stream()))
                         .distinct()
                         .toList());

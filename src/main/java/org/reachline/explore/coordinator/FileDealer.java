@@ -26,16 +26,17 @@ final class FileDealer {
             List<StoredFile> files,
             List<SearchParty> owners,
             ReaderPatience patience,
+            boolean needed,
             Waves waves,
             Poller poller,
             Consumer<WaveReport> then) {
         int end = Math.min(files.size(), FILES_PER_ORDER);
         waves.send(
                 owners,
-                new WaveOrder.Load(deal(files.subList(0, end), owners), patience),
+                new WaveOrder.Load(deal(files.subList(0, end), owners), patience, needed),
                 _ -> poller.settle(status -> {
                     if (end < files.size()) {
-                        load(files.subList(end, files.size()), owners, patience, waves, poller, then);
+                        load(files.subList(end, files.size()), owners, patience, needed, waves, poller, then);
                     } else {
                         then.accept(status);
                     }

@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleFunction;
+import java.util.stream.Stream;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.ReaderPatience;
@@ -21,90 +23,94 @@ import org.reachline.explore.shard.StateSpace;
  *
  * @param checkpoint gives the lost shards what they held at its cut. Without one they begin empty.
  * @param rollsBack whether the survivors return to that checkpoint too
+ * @param unsaved the shards that are not to be loaded from it. It is not changed.
  * @param patience for that checkpoint's files
+ * @param needsFiles whether the survivors' tables are of no use without those
  */
 record RepairPlan(
-        SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpoint, boolean rollsBack, ReaderPatience patience) {
+        SurvivingOwners survivors,
+        Optional<Checkpoints.Saved> checkpoint,
+        boolean rollsBack,
+        BitSet unsaved,
+        ReaderPatience patience,
+        boolean needsFiles) {
     /** The part of an owner that has worked for longer takes many seconds to load and to catch up. */
     private static final long LEAST_NANOS_IF_HEAVY = TimeUnit.SECONDS.toNanos(40);
 
-    /** To load a whole checkpoint takes as long as to make about a quarter of its states again. */
-    private static final double WORTH_GOING_BACK = 4.0 / 3;
-
-    /** Packed states that are made again use no hints, and take so many times as long as they first did. */
-    private static final double COST_OF_REMAKING = 7;
-
-    /** To remove a state from a table, or to load it, takes about this part of the time that it took to find. */
-    private static final double COST_OF_READING = 0.3;
+    /** A larger group gains less by filling a newcomer than it loses by waiting for that. */
+    private static final int MOST_OWNERS_TO_FILL = 16;
 
     private static final int BISECTIONS = 30;
 
-    /**
-     * Returns the best use of the survivors, or nothing if the search should rather go back to its newest checkpoint. Its holders are
-     * not waited for, since the survivors can do without them.
-     */
-    static Optional<RepairPlan> choose(
-            StateSpace space, Muster muster, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
-        Optional<RepairPlan> repair =
-                muster.survivors().flatMap(survivors -> repair(space, survivors, newest, patience));
-        return newest.filter(_ -> !space.restoresSingleShards())
-                .flatMap(saved -> muster.survivorsAt(saved.pointer().id()))
-                .map(survivors -> new RepairPlan(survivors, newest, true, patience))
-                .filter(rollback -> areAtHand(rollback.files(), patience)
-                        && repair.map(rollback::isQuickerThan).orElse(true))
-                .or(() -> repair);
+    /** Returns the lost shards that come from the checkpoint, and those that did in a repair that was cut short. */
+    BitSet restored() {
+        BitSet shards = checkpoint.isPresent() ? survivors.lostOrBehind() : new BitSet();
+        shards.andNot(unsaved);
+        return shards;
     }
 
-    /** Compares this rollback with a repair from nothing, in the time that it takes to find one state. Both reach the count that the search had. */
-    private boolean isQuickerThan(RepairPlan repair) {
-        double lostPart = repair.survivors.lostPart();
-        double saved = (double) checkpoint.orElseThrow().manifest().states();
-        double found = Math.max(saved, (double) repair.survivors.asCheckpoint().states() / (1 - lostPart));
-        return (1 + COST_OF_READING) * (found - saved) + COST_OF_READING * survivors.lostPart() * saved
-                < COST_OF_REMAKING * lostPart * found;
+    /** Returns the files of the checkpoint that have to be read. Shards with a log also need every snapshot, for the counts. */
+    List<StoredFile> files(StateSpace space) {
+        return filesWith(!space.refiresFromTables());
     }
 
-    private static Optional<RepairPlan> repair(
-            StateSpace space, SurvivingOwners survivors, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
-        RepairPlan alone = new RepairPlan(survivors, Optional.empty(), false, patience);
-        if (newest.isEmpty()) {
-            return Optional.of(alone);
-        }
-        Manifest saved = newest.orElseThrow().manifest();
-        Manifest kept = survivors.asCheckpoint();
-        RepairPlan helped = new RepairPlan(survivors, newest, false, patience);
-        if (space.restoresSingleShards()
-                && survivors.contain(newest.orElseThrow().pointer().id())
-                && areAtHand(helped.files(), patience)) {
-            return Optional.of(helped);
-        }
-        return isAhead(saved, kept) && areAtHand(saved.files(), patience) ? Optional.empty() : Optional.of(alone);
-    }
-
-    /** A search that has started again under another encoding is ahead of its earlier checkpoints, whatever they hold. */
-    private static boolean isAhead(Manifest saved, Manifest kept) {
-        return saved.states() > WORTH_GOING_BACK * kept.states()
-                && (Arrays.equals(saved.encoding(), kept.encoding()) || saved.busyNanos() > kept.busyNanos());
-    }
-
-    private static boolean areAtHand(List<StoredFile> files, ReaderPatience patience) {
-        return files.stream()
-                .allMatch(file -> file.holders().stream()
-                        .anyMatch(holder -> !patience.absentMillis().containsKey(holder.name())));
-    }
-
-    /** Returns the files of the checkpoint that may have states of the lost shards. A rollback also needs every snapshot, for the pending states and the counts. */
-    List<StoredFile> files() {
-        BitSet lost = survivors.lost();
-        return checkpoint.map(Checkpoints.Saved::manifest).stream()
-                .flatMap(saved -> saved.ranges().stream()
-                        .filter(range -> (rollsBack
-                                        && CheckpointId.attemptOfLog(range.prefix())
-                                                .isEmpty())
-                                || !numbersShardsAlike(saved)
-                                || saved.index().mayHold(range, lost)))
+    private List<StoredFile> filesWith(boolean allSnapshots) {
+        BitSet wanted = survivors.lost();
+        wanted.andNot(unsaved);
+        return ranges().filter(range -> (allSnapshots
+                                && CheckpointId.attemptOfLog(range.prefix()).isEmpty())
+                        || shardsOf(range).intersects(wanted))
                 .flatMap(FileRange::files)
                 .toList();
+    }
+
+    /** Whether shards with a log could read all that they need. */
+    boolean isAtHand() {
+        return filesWith(true).stream().allMatch(patience::mayReach);
+    }
+
+    /** Returns the names of those of the lost shards' files whose holders are all away. */
+    List<String> unreachableFiles() {
+        return filesWith(false).stream()
+                .filter(file -> !patience.mayReach(file))
+                .map(StoredFile::name)
+                .toList();
+    }
+
+    /**
+     * Returns the plan that leaves empty the lost shards of some files, unless the checkpoint is then of no use. A file is read for all its lost
+     * shards, or for none.
+     */
+    Optional<RepairPlan> without(List<String> files) {
+        Set<String> names = Set.copyOf(files);
+        BitSet lost = survivors.lost();
+        BitSet empty = (BitSet) unsaved.clone();
+        ranges().forEach(range -> {
+            BitSet shards = shardsOf(range);
+            shards.and(lost);
+            if (shards.intersects(unsaved)
+                    || range.files().map(StoredFile::name).anyMatch(names::contains)) {
+                empty.or(shards);
+            }
+        });
+        RepairPlan partial = new RepairPlan(survivors, checkpoint, false, empty, patience, false);
+        boolean useful = empty.isEmpty()
+                || (numbersShardsAlike(checkpoint.orElseThrow().manifest())
+                        && (!partial.restored().isEmpty() || !empty.intersects(lost)));
+        return Optional.of(partial).filter(_ -> useful);
+    }
+
+    RepairPlan fromNothing() {
+        return new RepairPlan(survivors, Optional.empty(), false, new BitSet(), patience, false);
+    }
+
+    private Stream<FileRange> ranges() {
+        return checkpoint.stream().flatMap(saved -> saved.manifest().ranges().stream());
+    }
+
+    private BitSet shardsOf(FileRange range) {
+        Manifest saved = checkpoint.orElseThrow().manifest();
+        return numbersShardsAlike(saved) ? saved.index().shardsOf(range) : ShardMap.allShards();
     }
 
     /** Whether a checkpoint's numbers of shards mean what those of the survivors do. If not, any of its files may have lost states. */
@@ -115,8 +121,10 @@ record RepairPlan(
     }
 
     /** Returns how many owners should take part, if there are workers for them. */
-    int mostOwners() {
-        return (rollsBack || isHeavy()) && !survivors.lost().isEmpty() ? Integer.MAX_VALUE : survivors.formerOwners();
+    int mostOwners(StateSpace space) {
+        return (!space.refiresFromTables() || isHeavy()) && !survivors.lost().isEmpty()
+                ? Integer.MAX_VALUE
+                : survivors.formerOwners();
     }
 
     /**
@@ -140,13 +148,16 @@ record RepairPlan(
                 Math.max(1, survivors.formerOwners() - survivors.workers().size());
         boolean replaced = owners.size() >= survivors.workers().size() + lostOwners;
         double[] parts = new double[owners.size()];
-        if (checkpoint.isPresent() && (rollsBack || isHeavy())) {
+        boolean heavy = !space.refiresFromTables() || isHeavy();
+        if (checkpoint.isPresent() && heavy && owners.size() <= MOST_OWNERS_TO_FILL) {
             parts = fillLowest(
                     survivors.sharesOf(owners, division), lost, Math.max(lost / lostOwners / 2, lost / parts.length));
         } else {
             Arrays.fill(
                     parts,
-                    checkpoint.isPresent() && replaced ? survivors.workers().size() : 0,
+                    checkpoint.isPresent() && replaced && !heavy
+                            ? survivors.workers().size()
+                            : 0,
                     parts.length,
                     1);
         }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
@@ -110,33 +111,25 @@ final class SearchController {
     /** Takes the place of {@link #start} if the first map is built around some survivors. */
     void repair(RepairPlan plan) {
         phase = Progress.Phase.RESTORING;
-        long sinceNanos = session.nanoTime();
-        if (plan.rollsBack()) {
-            new SearchRollback(session, parts, poller, plan, balancer.current())
-                    .start(
-                            () -> {
-                                saves.spacing.recordRolledBack(session.nanoTime());
-                                resume(session.nanoTime() - sinceNanos);
-                            },
-                            parts.finish()::spoilt);
-            return;
-        }
-        SearchRepair repair = new SearchRepair(session, parts, poller, plan, balancer.current());
-        repair.start(last -> {
-            long repairNanos = session.nanoTime() - sinceNanos;
-            if (session.space().restoresSingleShards()) {
+        Consumer<SearchRepair> goOn = repair -> {
+            if (plan.rollsBack()) {
+                saves.spacing.recordRolledBack(session.nanoTime());
+            } else if (session.space().refiresFromTables()) {
                 saves.spacing.recordRepaired(
-                        repair.loadNanos(), repairNanos - repair.loadNanos(), plan.unsavedNanos(), session.nanoTime());
+                        repair.loadNanos(),
+                        repair.nanos() - repair.loadNanos(),
+                        plan.unsavedNanos(),
+                        session.nanoTime());
             } else {
-                // No checkpoint would shorten the next repair, and the next has to write all states, which takes about
-                // as long as this one did.
-                saves.spacing.recordRepaired(repairNanos, 0, 0, session.nanoTime());
+                // Its checkpoints still add only what is new.
+                saves.spacing.recordRepaired(0, 0, plan.unsavedNanos(), session.nanoTime());
             }
             // The new owners are busy catching up, which says nothing of the balance. A move would also take about as
             // long again.
-            balancer.adopt(last, repairNanos, parts.ledger().busyNanos());
+            balancer.adopt(repair.assignment(), repair.nanos(), parts.ledger().busyNanos());
             search();
-        });
+        };
+        new SearchRepair(session, parts, poller, plan, balancer.current(), goOn).start();
     }
 
     /** The parts are as good as a checkpoint, so none is saved. */
@@ -153,19 +146,19 @@ final class SearchController {
     }
 
     private void restore(Manifest from, ReaderPatience patience) {
-        FileDealer.load(from.files(), balancer.current().owners(), patience, parts.waves(), poller, status -> {
+        FileDealer.load(from.files(), balancer.current().owners(), patience, true, parts.waves(), poller, status -> {
             checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
             saves.spacing.recordRestored(session.nanoTime());
-            resume(0);
+            resume();
         });
     }
 
-    /** The tables hold just the checkpoint that the search stands on. A move would cost about as much as this pause. */
-    private void resume(long pauseNanos) {
+    /** The tables hold just the checkpoint that the search stands on. */
+    private void resume() {
         CheckpointId restored =
                 parts.checkpoints().basis().orElseThrow().pointer().id();
         parts.ledger().noteContained(restored);
-        balancer.adopt(balancer.current(), pauseNanos, parts.ledger().busyNanos());
+        balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
         parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _ -> search());
     }
 

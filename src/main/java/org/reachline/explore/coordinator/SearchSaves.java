@@ -147,6 +147,6 @@ final class SearchSaves {
     }
 
     boolean savesBeforeMove() {
-        return spacing.isDueBeforeMove() && session.space().restoresSingleShards();
+        return spacing.isDueBeforeMove();
     }
 }

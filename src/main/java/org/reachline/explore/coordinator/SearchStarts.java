@@ -1,7 +1,6 @@
 package org.reachline.explore.coordinator;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -119,14 +118,14 @@ final class SearchStarts {
         }
         SurvivingOwners survivors = plan.survivors();
         Manifest manifest = plan.rollsBack() ? plan.checkpoint().orElseThrow().manifest() : survivors.asCheckpoint();
-        parts.checkpoints().keepLogs(plan.rollsBack() ? survivors.logs() : List.of());
+        parts.checkpoints().keepLogs(survivors.logs());
         parts.roster().retain(Set.copyOf(survivors.workers()));
         prepare(manifest, true);
         parts.handle().show(parts.ledger().progress(Progress.Phase.RESTORING, survivors.formerOwners()));
         parts.roster()
                 .enlist(
                         parts.handle().members(),
-                        options.spread() > 0 ? Integer.MAX_VALUE : plan.mostOwners(),
+                        options.spread() > 0 ? Integer.MAX_VALUE : plan.mostOwners(session.space()),
                         () -> newController(
                                         manifest,
                                         plan.deal(

@@ -36,8 +36,8 @@ final class SearchTotals {
     private final List<List<Tally>> tallies = new ArrayList<>();
     private final List<List<MarkingDiagram>> markingLists = new ArrayList<>();
     private final List<PartName> parts = new ArrayList<>();
-    private final Queue<CheckpointId> contained = EvictingQueue.create(CheckpointLog.KEPT);
-    private boolean anyUnread;
+    private final Queue<SearchPast.Contained> contained = EvictingQueue.create(CheckpointLog.KEPT);
+    private final List<String> unread = new ArrayList<>();
     private boolean countsZones;
     private Manifest base = Manifest.empty(new byte[0]);
     private WaveReport latest = WaveReport.NONE;
@@ -86,7 +86,7 @@ final class SearchTotals {
         busyNanos += status.time().busyNanos();
         time = time.plus(status.time());
         networkBytes += status.networkBytes();
-        anyUnread |= !status.notesOf(Note.Unread.class).isEmpty();
+        status.notesOf(Note.Unread.class).forEach(note -> unread.add(note.file()));
         for (Note.Written written : status.notesOf(Note.Written.class)) {
             writers--;
             writingNanos += written.heldNanos();
@@ -238,6 +238,10 @@ final class SearchTotals {
 
     /** The tables hold at least all states of this checkpoint. */
     void noteContained(CheckpointId checkpoint) {
+        noteContained(new SearchPast.Contained(checkpoint));
+    }
+
+    void noteContained(SearchPast.Contained checkpoint) {
         contained.add(checkpoint);
     }
 
@@ -246,9 +250,11 @@ final class SearchTotals {
         contained.clear();
     }
 
-    /** Whether a file could not be read in a repair. */
-    boolean anyUnread() {
-        return anyUnread;
+    /** Returns the files that a repair could not read since the last call. */
+    List<String> takeUnread() {
+        List<String> taken = List.copyOf(unread);
+        unread.clear();
+        return taken;
     }
 
     /** Returns the manifest of this consistent cut, still without its files. */

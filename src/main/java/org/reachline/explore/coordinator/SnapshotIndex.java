@@ -9,6 +9,7 @@ import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.shard.ShardMap;
 
 /**
  * Tells which files of a checkpoint a repair must read.
@@ -43,8 +44,9 @@ record SnapshotIndex(Map<String, long[]> shardsByPrefix) {
         return new SnapshotIndex(shards);
     }
 
-    boolean mayHold(FileRange files, BitSet shards) {
+    /** Returns the shards of which some files may have states. */
+    BitSet shardsOf(FileRange files) {
         long[] held = shardsByPrefix.get(files.prefix());
-        return held == null || BitSet.valueOf(held).intersects(shards);
+        return held == null ? ShardMap.allShards() : BitSet.valueOf(held);
     }
 }

@@ -24,7 +24,7 @@ import org.reachline.explore.shard.ShardMap;
  * The workers whose tables from an earlier attempt fit together, and the shards that none of them holds. It needs nothing but their own
  * reports, so the earlier coordinator may be among the lost. Immutable.
  *
- * <p>A shard that was being moved, restored or repaired counts as lost. So do those of a worker that cannot send again all that the others lack.
+ * <p>A shard that was being moved or loaded counts as lost. So do those of a worker that cannot send again all that the others lack.
  */
 final class SurvivingOwners {
     private final List<KeptShards> tables;
@@ -55,7 +55,7 @@ final class SurvivingOwners {
         List<KeptShards> usable = searched
                 ? withoutGaps(
                         related.stream().filter(one -> one.epoch() == epoch).toList())
-                : related.stream().filter(one -> one.unmoved().length > 0).toList();
+                : related.stream().filter(one -> one.whole().length > 0).toList();
         return usable.isEmpty() ? Optional.empty() : Optional.of(new SurvivingOwners(usable, searched, mustered));
     }
 
@@ -73,7 +73,7 @@ final class SurvivingOwners {
                         .thenComparingInt(KeptShards::worker))
                 .flatMap(one -> one.rolledBackTo(checkpoint).stream())
                 .forEachOrdered(one -> {
-                    BitSet shards = BitSet.valueOf(one.unmoved());
+                    BitSet shards = BitSet.valueOf(one.whole());
                     if (usable.isEmpty()
                             || (Arrays.equals(one.function(), usable.getFirst().function())
                                     && !shards.intersects(held))) {
@@ -100,12 +100,30 @@ final class SurvivingOwners {
         return workers;
     }
 
-    /** Returns the prefixes of the logs that they keep in a rollback. */
+    /** Returns the prefixes of their logs. */
     List<String> logs() {
-        return tables.stream()
-                .flatMap(one -> one.fallbacks().stream())
-                .flatMap(fallback -> fallback.logs().stream())
-                .toList();
+        return tables.stream().flatMap(one -> one.recall().logs().stream()).toList();
+    }
+
+    /** Whether all owners of a search are left, with all their shards. */
+    boolean areIntact() {
+        return searched && tables.size() == formerOwners();
+    }
+
+    /** Whether each can send again all successors that it has sent since a checkpoint. */
+    boolean recall(CheckpointId checkpoint) {
+        return tables.stream().allMatch(one -> one.recall().checkpoints().contains(checkpoint));
+    }
+
+    /** Whether each can send again all successors of its states. */
+    boolean recallStart() {
+        return tables.stream().allMatch(one -> one.recall().start());
+    }
+
+    /** Whether they are the owners that saved a checkpoint, or later ones. */
+    boolean descendFrom(CheckpointId checkpoint) {
+        return lackOf(checkpoint).isPresent()
+                || tables.stream().allMatch(one -> one.past().start().attempt() > checkpoint.attempt());
     }
 
     /** Returns the part of all shards that is lost. */
@@ -163,11 +181,37 @@ final class SurvivingOwners {
         return lost;
     }
 
-    /** Whether each of their shards holds at least what it held in a checkpoint. */
-    boolean contain(CheckpointId checkpoint) {
-        int epoch = tables.stream().mapToInt(KeptShards::epoch).max().orElseThrow();
-        return tables.stream()
-                .anyMatch(one -> one.epoch() == epoch && one.past().contained().contains(checkpoint));
+    /** Returns the lost shards, and those that a repair has loaded but not brought up to date. */
+    BitSet lostOrBehind() {
+        BitSet shards = lost();
+        if (!searched) {
+            tables.forEach(one -> shards.or(BitSet.valueOf(one.behind().shards())));
+        }
+        return shards;
+    }
+
+    /** Returns the checkpoints of which their shards hold at least all states, the oldest first. */
+    List<SearchPast.Contained> contained() {
+        return Collections.max(
+                        tables,
+                        Comparator.comparingInt(KeptShards::epoch)
+                                .thenComparing(SurvivingOwners::lastContained, CheckpointId.OLDEST_FIRST))
+                .past()
+                .contained();
+    }
+
+    private static CheckpointId lastContained(KeptShards one) {
+        return one.past().contained().isEmpty()
+                ? CheckpointId.BEFORE_ALL
+                : one.past().contained().getLast().checkpoint();
+    }
+
+    /** Returns, if they contain a checkpoint, the shards that were made again without it. */
+    Optional<BitSet> lackOf(CheckpointId checkpoint) {
+        return contained().stream()
+                .filter(one -> one.checkpoint().equals(checkpoint))
+                .findAny()
+                .map(one -> BitSet.valueOf(one.except()));
     }
 
     /** Returns the share that each of some owners has kept. They are the survivors and others. */
@@ -219,7 +263,7 @@ final class SurvivingOwners {
     }
 
     private BitSet shardsOf(KeptShards one) {
-        return BitSet.valueOf(searched ? one.owned() : one.unmoved());
+        return BitSet.valueOf(searched ? one.owned() : one.whole());
     }
 
     private long sum(ToLongFunction<KeptShards> value) {

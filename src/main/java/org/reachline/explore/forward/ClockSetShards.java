@@ -239,8 +239,8 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public void refire(int checkpointsBack) {
-        repair.refire(checkpointsBack);
+    public void refire(int checkpointsBack, BitSet restored, BitSet empty) {
+        repair.refire(checkpointsBack, restored, empty);
     }
 
     @Override

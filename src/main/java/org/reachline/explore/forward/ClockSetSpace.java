@@ -251,7 +251,7 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     @Override
-    public boolean restoresSingleShards() {
+    public boolean refiresFromTables() {
         return true;
     }
 

@@ -21,7 +21,8 @@ final class SetRefiring {
     private final VisitedCursor cursor;
     private final boolean[] hasLostShards = new boolean[ShardFunction.GROUPS];
 
-    SetRefiring(MarkingStore store, Expander expander, Router router, BitSet lost) {
+    /** If the lost shards are {@code restored}, it leaves out what was expanded before their checkpoint. */
+    SetRefiring(MarkingStore store, Expander expander, Router router, BitSet lost, boolean restored) {
         graph = expander.graph;
         this.store = store;
         this.expander = expander;
@@ -32,7 +33,8 @@ final class SetRefiring {
                 store,
                 graph.codec(),
                 group -> lost.nextClearBit(group * ShardFunction.SHARDS_PER_GROUP)
-                        < (group + 1) * ShardFunction.SHARDS_PER_GROUP);
+                        < (group + 1) * ShardFunction.SHARDS_PER_GROUP,
+                restored);
     }
 
     /** Fires the steps of a few markings, and returns the work. That is 0 if none was left. */

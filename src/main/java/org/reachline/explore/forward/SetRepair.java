@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.SenderLog;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
@@ -19,10 +18,10 @@ final class SetRepair {
     private final Expander expander;
     private final Router router;
 
-    /** The shards of the latest repair. */
+    /** The shards that are being restored, and then all that have been. */
     private BitSet lost = new BitSet();
 
-    private @Nullable SetRefiring refiring;
+    private final Deque<SetRefiring> refirings = new ArrayDeque<>();
 
     /** The batches of the log that it has yet to send again. */
     private Deque<byte[]> unreplayed = new ArrayDeque<>();
@@ -45,37 +44,43 @@ final class SetRepair {
         router.onlyFor(lost, () -> router.absorb(batch));
     }
 
-    void refire(int checkpointsBack) {
+    void refire(int checkpointsBack, BitSet restored, BitSet empty) {
+        lost = restored;
         // What led from an earlier checkpoint to the shards that it has just loaded was sent by another owner.
         router.log.returnTo(checkpointsBack);
         store.changes.returnTo(checkpointsBack);
-        Optional<Deque<byte[]>> logged = router.log.since(1, lost);
+        Optional<Deque<byte[]>> logged = router.log.since(1, restored);
         unreplayed = logged.orElseGet(ArrayDeque::new);
-        refiring = lost.isEmpty() || logged.isPresent() ? null : new SetRefiring(store, expander, router, lost);
-        if (refiring != null) {
+        if (!restored.isEmpty() && logged.isEmpty()) {
             LoggerFactory.getLogger(SetRepair.class)
                     .debug("no log reaches back to the checkpoint, so steps are fired again");
+            refirings.add(new SetRefiring(store, expander, router, restored, true));
+        }
+        if (!empty.isEmpty()) {
+            refirings.add(new SetRefiring(store, expander, router, empty, false));
         }
     }
 
     /** Sends one batch again, or fires the steps of a few markings. Returns the work, for which a batch counts as much as it has bytes. */
     long advance() {
-        if (refiring == null) {
+        if (!unreplayed.isEmpty()) {
             byte[] batch = unreplayed.remove();
             router.onlyFor(lost, () -> router.replay(batch));
             return batch.length;
         }
-        long work = refiring.advance();
-        refiring = work == 0 ? null : refiring;
+        long work = refirings.element().advance();
+        if (work == 0) {
+            refirings.remove();
+        }
         return work;
     }
 
     boolean isDone() {
-        return refiring == null && unreplayed.isEmpty();
+        return refirings.isEmpty() && unreplayed.isEmpty();
     }
 
     void abandon() {
-        refiring = null;
+        refirings.clear();
         unreplayed.clear();
     }
 }

@@ -166,8 +166,10 @@ final class WordShards implements MemoryShards {
     }
 
     @Override
-    public void refire(int checkpointsBack) {
-        refiring = expander.new Refiring(lost);
+    public void refire(int checkpointsBack, BitSet restored, BitSet empty) {
+        BitSet targets = (BitSet) restored.clone();
+        targets.or(empty);
+        refiring = expander.new Refiring(targets);
     }
 
     @Override

@@ -1,11 +1,18 @@
 package org.reachline.explore.message;
 
+import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Names a checkpoint of a run, and its files. The checkpoints of one attempt also share their workers' logs, and a rollback passes those on to the next. */
+/** Names a checkpoint of a run, and its files. The checkpoints of one attempt also share their workers' logs, and a repair passes those on to the next. */
 public record CheckpointId(long attempt, int number) {
+    /** No run has this one. */
+    public static final CheckpointId BEFORE_ALL = new CheckpointId(Long.MIN_VALUE, 0);
+
+    public static final Comparator<CheckpointId> OLDEST_FIRST =
+            Comparator.comparingLong(CheckpointId::attempt).thenComparingInt(CheckpointId::number);
+
     static final String SPILL = "spill";
 
     /** Matches all these names. Its groups are the attempt, and the number unless the file is part of a log. */

@@ -1,7 +1,10 @@
 package org.reachline.explore.message;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker still holds from an earlier attempt.
@@ -10,10 +13,10 @@ import java.util.Optional;
  * @param past as of the beginning of its last epoch, without the sightings. Those come as notes of their own. Its checkpoints include those
  *     that were begun in that epoch.
  * @param index its index among the owners of that epoch
- * @param searched whether it was told to expand in that epoch, which proves that all owners had their shards
- * @param owned the shards that it owned in that epoch, as {@link java.util.BitSet#toLongArray()} gives them
- * @param unmoved those of them that it already had when the epoch began, and under the same function
- * @param states how many it can go on with. Unless it has searched, those that it has gained in that epoch are left out.
+ * @param searched whether it knows that all owners had their shards of that epoch
+ * @param owned the shards that it owned in that epoch, as {@link BitSet#toLongArray()} gives them
+ * @param whole those of them that it already had when the epoch began, under the same function, or has loaded since
+ * @param states how many it can go on with. Those of an unfinished move or load are left out.
  * @param busyNanos how long it has worked in that epoch
  */
 public record KeptShards(
@@ -24,42 +27,70 @@ public record KeptShards(
         int epoch,
         int index,
         boolean searched,
-
         long[] owned,
-        long[] unmoved,
+        long[] whole,
+        Behind behind,
         BatchCounts batches,
         long states,
         long pendingWork,
         long busyNanos,
-        List<Fallback> fallbacks) {
+        Recall recall) {
+    /** The whole shards that a repair has loaded from a checkpoint, or left empty, and that may still lack later successors. */
+    public record Behind(long[] shards, @Nullable CheckpointId checkpoint) {
+        public static final Behind NONE = new Behind(new long[0], null);
+    }
+
+    /**
+     * What it remembers of its work.
+     *
+     * @param checkpoints those since which it can send its successors again
+     * @param start whether it can send all of them again
+     * @param logs the prefixes of the files of its log
+     */
+    public record Recall(List<CheckpointId> checkpoints, boolean start, List<String> logs, List<Fallback> fallbacks) {}
+
     /**
      * A checkpoint to which it can roll its tables back.
      *
      * @param shards those that it has owned ever since. It would then hold just their states of that checkpoint.
-     * @param logs the prefixes of the files that it would keep as its log
      */
-    public record Fallback(CheckpointId checkpoint, long[] shards, List<String> logs) {}
+    public record Fallback(CheckpointId checkpoint, long[] shards) {}
+
+    /** Returns what it would keep in a repair from a checkpoint, or from nothing. Shards that are behind since another point are not. */
+    public KeptShards repairedFrom(@Nullable CheckpointId checkpoint) {
+        if (Objects.equals(behind.checkpoint(), checkpoint)) {
+            return this;
+        }
+        BitSet left = BitSet.valueOf(whole);
+        left.andNot(BitSet.valueOf(behind.shards()));
+        return holding(searched, owned, left.toLongArray());
+    }
 
     /** Returns what it would hold after a rollback, if it can make that. The states, the work and the times stay the present ones. */
     public Optional<KeptShards> rolledBackTo(CheckpointId checkpoint) {
-        return fallbacks.stream()
+        return recall.fallbacks().stream()
                 .filter(fallback -> fallback.checkpoint().equals(checkpoint))
                 .findAny()
-                .map(fallback -> new KeptShards(
-                        worker,
-                        past,
-                        encoding,
-                        function,
-                        epoch,
-                        index,
-                        false,
-                        fallback.shards(),
-                        fallback.shards(),
-                        batches,
-                        states,
-                        pendingWork,
-                        busyNanos,
-                        List.of(fallback)));
+                .map(fallback -> holding(false, fallback.shards(), fallback.shards()));
+    }
+
+    private KeptShards holding(boolean hasSearched, long[] ownedShards, long[] wholeShards) {
+        return new KeptShards(
+                worker,
+                past,
+                encoding,
+                function,
+                epoch,
+                index,
+                hasSearched,
+                ownedShards,
+                wholeShards,
+                Behind.NONE,
+                batches,
+                states,
+                pendingWork,
+                busyNanos,
+                recall);
     }
 
     /**

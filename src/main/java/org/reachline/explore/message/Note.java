@@ -52,8 +52,11 @@ public sealed interface Note {
     /** Each holder of a file has no intact copy, or is one of the {@code silent} nodes. */
     record Lost(String file, List<Peer> silent) implements Note {}
 
-    /** A file could not be read in a repair, which can do without its checkpoint. */
-    record Unread() implements Note {}
+    /** A file could not be read in a repair, which can do without it. */
+    record Unread(String file) implements Note {}
+
+    /** See {@link org.reachline.explore.shard.ShardRepair#uncountedStates}. */
+    record Uncounted(long states) implements Note {}
 
     /** A part of the kept graph could not be read. */
     record PartLost() implements Note {}

@@ -15,6 +15,12 @@ import org.reachline.platform.transport.Peer;
 public record ReaderPatience(long nanos, List<Peer> givenUp, Map<String, Long> absentMillis) {
     public static final ReaderPatience ENDLESS = new ReaderPatience(Long.MAX_VALUE, List.of(), Map.of());
 
+    /** Whether a file has a holder that is not known to have been away for too long. */
+    public boolean mayReach(StoredFile file) {
+        return file.holders().stream()
+                .anyMatch(holder -> !absentMillis.containsKey(holder.name()) || nanosFor(holder) > 0);
+    }
+
     /** Returns for how long a node may still be silent, which is negative if it has been away for too long. */
     public long nanosFor(Peer node) {
         return nanos - TimeUnit.MILLISECONDS.toNanos(absentMillis.getOrDefault(node.name(), 0L));

@@ -45,29 +45,36 @@ public sealed interface WaveOrder {
      * shards that it is assigned, and drops all states besides.
      *
      * @param lost as {@link java.util.BitSet#toLongArray()} gives them
+     * @param checkpoint the one from which a {@link Load} follows
+     * @param rollsBack whether each worker removes the states that it has gained since that. A {@link Match} then ends the repair.
+     * @param keepsLogs whether the workers' logs may serve further checkpoints
      */
-    record Repair(Assign assignment, long[] lost) implements WaveOrder {}
+    record Repair(
+            Assign assignment, long[] lost, @Nullable CheckpointId checkpoint, boolean rollsBack, boolean keepsLogs)
+            implements WaveOrder {}
+
+    /** At a consistent cut after that: says that some shards hold all that they will get from a checkpoint, if there is one. */
+    record Loaded(long[] shards, @Nullable CheckpointId checkpoint) implements WaveOrder {}
 
     /**
-     * After that, and after any {@link Load}, makes each owner fire the steps into those shards again.
+     * Once all have heard that, makes each owner send the successors in some shards again.
      *
-     * @param restored the checkpoint from which those shards were loaded
+     * @param restored those that were loaded from the checkpoint
+     * @param empty the others
+     * @param intact whether the fault has cost no owner, so that there is nothing to do
      */
-    record Refire(@Nullable CheckpointId restored) implements WaveOrder {}
+    record Refire(@Nullable CheckpointId checkpoint, long[] restored, long[] empty, boolean intact)
+            implements WaveOrder {}
 
-    /**
-     * Begins an epoch in which the search returns to a checkpoint, as {@link org.reachline.explore.shard.ShardRepair} says. Each worker removes the states that it
-     * has gained since. A {@link Load} and a {@link Match} follow.
-     *
-     * @param lost the shards that are then empty, as {@link java.util.BitSet#toLongArray()} gives them
-     */
-    record RollBack(Assign assignment, long[] lost, CheckpointId checkpoint) implements WaveOrder {}
-
-    /** Makes the first owner add the task's entry states. */
+    /** Makes the first owner add the task's entry states. It also ends a repair. */
     record Begin() implements WaveOrder {}
 
-    /** Makes each of some workers read a file of a checkpoint, and pass on what it does not own. */
-    record Load(List<Reading> readings, ReaderPatience patience) implements WaveOrder {}
+    /**
+     * Makes each of some workers read a file of a checkpoint, and pass on what it does not own.
+     *
+     * @param needed whether a file that cannot be read is {@link Note.Lost}, or only {@link Note.Unread}
+     */
+    record Load(List<Reading> readings, ReaderPatience patience, boolean needed) implements WaveOrder {}
 
     /** Makes each owner read its share of a kept graph's parts, and pass on what it does not own. */
     record LoadParts(GraphManifest graph) implements WaveOrder {}

@@ -32,6 +32,19 @@ public record ShardMap(byte[] function, short[] owners) {
         return shards;
     }
 
+    public static BitSet allShards() {
+        BitSet shards = new BitSet(SHARDS);
+        shards.set(0, SHARDS);
+        return shards;
+    }
+
+    /** Returns the indexes of the owners of some shards. */
+    public BitSet ownersOf(BitSet shards) {
+        BitSet indexes = new BitSet();
+        shards.stream().forEach(shard -> indexes.set(owners[shard]));
+        return indexes;
+    }
+
     /** Returns the map that deals the shards out evenly. */
     public static ShardMap even(byte[] function, int ownerCount) {
         short[] owners = new short[SHARDS];

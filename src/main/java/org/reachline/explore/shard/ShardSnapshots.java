@@ -19,7 +19,10 @@ public interface ShardSnapshots {
         return Optional.empty();
     }
 
-    /** Returns the batches that the log lacks since a repair, on the same terms as {@link #snapshot()}. The caller adds them all to it. */
+    /** Says that the log has been given up, and begins anew. */
+    default void restartLog() {}
+
+    /** Returns the batches that the log lacks since then, on the same terms as {@link #snapshot()}. The caller adds them all to it. */
     default Iterator<byte[]> takeUnlogged() {
         return Collections.emptyIterator();
     }

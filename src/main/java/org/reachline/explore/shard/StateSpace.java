@@ -112,8 +112,11 @@ public interface StateSpace {
         return Tuning.PLAIN;
     }
 
-    /** Whether a repair can {@link ShardRepair#restoreLost} while the other shards stay as they are. If not, its shards can {@link ShardRepair#beginRollback}. */
-    default boolean restoresSingleShards() {
+    /**
+     * Whether its shards can {@link ShardRepair#refire} from their tables alone. Some lost shards can then be restored while others begin empty. If not,
+     * they can {@link ShardRepair#beginRollback}.
+     */
+    default boolean refiresFromTables() {
         return false;
     }
 

@@ -18,6 +18,7 @@ public final class VisitedCursor {
     private final MarkingStore store;
     private final MarkingCodec codec;
     private final IntPredicate wantedGroups;
+    private final boolean onlyChanged;
     private final Deque<RecordQueue> queues;
 
     // The tables of the present group, and the cells that each had when the cursor began on it.
@@ -29,8 +30,9 @@ public final class VisitedCursor {
     private int slot;
     private int record;
 
-    /** It may leave out the groups that are not wanted, and the markings that have no {@link RecentChanges} since the last checkpoint. */
-    public VisitedCursor(MarkingStore store, MarkingCodec codec, IntPredicate wantedGroups) {
+    /** It may leave out the groups that are not wanted, and if {@code onlyChanged} the markings without {@link RecentChanges} since the last checkpoint. */
+    public VisitedCursor(MarkingStore store, MarkingCodec codec, IntPredicate wantedGroups, boolean onlyChanged) {
+        this.onlyChanged = onlyChanged;
         this.codec = codec;
         this.store = store;
         this.wantedGroups = wantedGroups;
@@ -72,7 +74,7 @@ public final class VisitedCursor {
     }
 
     private boolean mayHaveChanged(int ofGroup, int[] markings, int at) {
-        return store.changes.mayHaveChanged(ofGroup, codec.hash(markings, at));
+        return !onlyChanged || store.changes.mayHaveChanged(ofGroup, codec.hash(markings, at));
     }
 
     private boolean hasTable() {

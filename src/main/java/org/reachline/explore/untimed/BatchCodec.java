@@ -1,6 +1,7 @@
 package org.reachline.explore.untimed;
 
 import com.google.common.primitives.Bytes;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.explore.untimed.table.StateBytes;
@@ -49,6 +50,15 @@ final class BatchCodec {
             StateBytes.write(shape, states, count, batch, HEADER_BYTES);
         }
         return batch;
+    }
+
+    /** Names the owner whose states have a batch of successors, in bytes that those leave free. */
+    static void sign(byte[] successors, int sender) {
+        ByteBuffer.wrap(successors).putInt(successors.length - Integer.BYTES, sender);
+    }
+
+    static int senderOf(byte[] successors) {
+        return ByteBuffer.wrap(successors).getInt(successors.length - Integer.BYTES);
     }
 
     /** Reads all the states of a batch. */

@@ -50,14 +50,21 @@ final class Expansion {
         inherited = sum(inherited, tallies);
     }
 
-    /** Counts all that it has expanded so far as inherited. */
-    void inheritOwn() {
-        inherit(takeTallies());
+    /** Adds only what some counts say of the transitions that fire. */
+    void inheritFired(List<Tally> tallies) {
+        inherit(tallies);
+        subtract(tallies);
     }
 
-    /** Keeps only the counts of what it has expanded since {@link #inheritOwn}. */
-    void dropInherited() {
+    /** Returns the counts of the states that it has itself expanded. */
+    List<Tally> ownTallies() {
+        return expander.tallies();
+    }
+
+    /** Keeps only the counts of what it has itself expanded since {@link #ownTallies} were these. */
+    void countSince(List<Tally> earlier) {
         inherited = graph.newExpander().tallies();
+        subtract(earlier);
     }
 
     /** Takes away the counts of some states that are to be expanded again. */

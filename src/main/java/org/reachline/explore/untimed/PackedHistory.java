@@ -1,113 +1,248 @@
 package org.reachline.explore.untimed;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.reachline.explore.shard.SenderLog;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.ShardRepair;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.graph.Tally;
 
 /**
- * What spares an owner of packed states from expanding all of them again in a repair: a copy of its <i>base</i>, the states that it held after
- * its last move, and the successors that it has sent since. Shards mostly move while a search is young, so the base is small. Used by the owner's thread.
+ * What an owner of packed states needs for a {@link PackedRepair}: the successors that it has sent, and those that it has received and
+ * found new. Used by the owner's thread.
  *
- * <p>While it is whole, each state that the owner has expanded is in the base, or was expanded by this owner since. In the second case its
- * successors are in the log or in the owner's own shards. It is given up when shards move or memory gets short.
+ * <p>It is cut into periods. Each begins at a checkpoint, or at the <i>base</i>: a copy of the states that the owner held after its last
+ * move. Shards mostly move while a search is young, so the base is small. The periods always reach to the present, and no shard has left the
+ * owner in any of them. When memory gets short, the oldest go first.
  */
 final class PackedHistory implements AutoCloseable {
-    /** To copy more would hold the search up, and a repair would hardly be quicker for it. */
-    private static final long MOST_BASE_BYTES = 32 << 20;
+    /** A repair expands a base without hints, which takes a few seconds at this size. */
+    private static final long MOST_BASE_BYTES = 16 << 20;
 
     /** A base takes at most one part in so many of the memory that is still free. */
     private static final int ROOM_PER_BASE_BYTE = 32;
 
-    private final MemoryAccount baseMemory;
-    private final MemoryAccount logMemory;
-    private final SenderLog sent;
+    /** So does the mail of all owners on a node. */
+    private static final int ROOM_PER_MAIL_BYTE = 4;
 
-    /** The batches of the base's visited states, and of those among them that were pending. */
-    private List<byte[]> visited = List.of();
+    /** About what a batch takes on the heap besides its content. */
+    private static final long BYTES_PER_BATCH = 48;
 
-    private List<byte[]> pending = List.of();
+    /** The last checkpoint may not be committed yet. */
+    private static final int CHECKPOINTS = 2;
+
+    private final MemoryPool pool;
+    private final MemoryAccount memory;
+    private final LongSupplier tableBytes;
+
+    /** The latest comes first. */
+    private final Deque<Period> periods = new ArrayDeque<>();
+
+    private long mailBytes;
+    private boolean pinned;
+
+    /** A batch that went to the owner with an index in a map, or came from it. */
+    private record Mail(ShardMap map, int peer, byte[] batch) {}
+
+    /** The batches of all visited states, and of those among them that were pending. */
+    private record Base(List<byte[]> visited, List<byte[]> pending) {}
+
+    private static final class Period {
+        final List<Tally> countedBefore;
+        final List<Mail> sent = new ArrayList<>();
+        final List<Mail> received = new ArrayList<>();
+        boolean beginsAtCheckpoint;
+
+        @Nullable
+        Base base;
+
+        long baseBytes;
+        long mailBytes;
+
+        Period(List<Tally> countedBefore) {
+            this.countedBefore = countedBefore;
+        }
+    }
 
     /**
      * What a repair has to go through.
      *
-     * @param visited states whose counts and successors are to be found again
-     * @param pending those of them that are not to be counted, since they were or will be expanded later
-     * @param sent successors of all other states, as far as they may lie in the lost shards
+     * @param visited the states of the base, of which nothing else is known
+     * @param pending those of them that had not been expanded
+     * @param received the later states whose predecessors may be lost
+     * @param sent the later successors that may lie in the lost shards
      */
-    record Work(Iterator<byte[]> visited, Iterator<byte[]> pending, Iterator<byte[]> sent) {
-        /** Returns that of an owner without a history, which goes through all its states. */
-        static Work ofAll(Iterator<byte[]> visited, Iterator<byte[]> pending) {
-            return new Work(visited, pending, Collections.emptyIterator());
-        }
-    }
+    record Work(List<byte[]> visited, List<byte[]> pending, List<byte[]> received, List<byte[]> sent) {}
 
     /** {@code tableBytes} gives what the owner's tables take of the pool. */
     PackedHistory(MemoryPool pool, LongSupplier tableBytes) {
-        baseMemory = new MemoryAccount(pool);
-        logMemory = new MemoryAccount(pool);
-        sent = new SenderLog(logMemory, () ->
-                (long) (logMemory.roomBytes() * Math.min(1, (double) tableBytes.getAsLong() / pool.usedBytes())));
+        this.pool = pool;
+        this.tableBytes = tableBytes;
+        memory = new MemoryAccount(pool);
     }
 
-    /** The owner has a new map. */
-    void assign(ShardMap map, boolean losesShards, boolean gainsShards) {
-        sent.assign(map, losesShards, gainsShards);
+    /** While it is pinned it gives nothing up for lack of memory, since a repair is planned on what it has. */
+    void pin(boolean needed) {
+        pinned = needed;
     }
 
-    boolean isWhole() {
-        return sent.isWhole();
+    boolean isRecording() {
+        return !periods.isEmpty();
     }
 
-    /** Begins anew from the owner's present states, which take so many bytes. Returns false if those are too many. */
-    boolean begin(long bytes, Iterator<byte[]> allVisited, Iterator<byte[]> allPending) {
-        close();
-        if (bytes > Math.min(MOST_BASE_BYTES, baseMemory.roomBytes() / ROOM_PER_BASE_BYTE)) {
-            return false;
-        }
-        visited = keep(allVisited);
-        pending = keep(allPending);
-        sent.noteCheckpoint();
-        return true;
+    boolean hasBase() {
+        return periods.stream().anyMatch(period -> period.base != null);
     }
 
-    private List<byte[]> keep(Iterator<byte[]> batches) {
+    boolean hasRoomForBase(long bytes) {
+        return bytes <= Math.min(MOST_BASE_BYTES, memory.roomBytes() / ROOM_PER_BASE_BYTE);
+    }
+
+    /** Returns to how many of the last checkpoints it reaches back. */
+    int checkpoints() {
+        return (int)
+                periods.stream().filter(period -> period.beginsAtCheckpoint).count();
+    }
+
+    /** Begins a period at the owner's present states. It has no base. {@code counted} is what the owner has itself expanded so far. */
+    void beginAtBase(List<Tally> counted, Iterator<byte[]> visited, Iterator<byte[]> pending) {
+        Period period = new Period(counted);
+        periods.addFirst(period);
+        period.base = new Base(keep(visited, period), keep(pending, period));
+    }
+
+    private List<byte[]> keep(Iterator<byte[]> batches, Period period) {
         List<byte[]> kept = new ArrayList<>();
         batches.forEachRemaining(batch -> {
-            baseMemory.take(batch.length);
+            memory.take(batch.length);
+            period.baseBytes += batch.length;
             kept.add(batch);
         });
         return kept;
     }
 
+    /** Does the same at a checkpoint. Nothing is outgoing or in flight. */
+    void beginAtCheckpoint(List<Tally> counted) {
+        periods.addFirst(new Period(counted));
+        periods.getFirst().beginsAtCheckpoint = true;
+        periods.stream()
+                .filter(period -> period.beginsAtCheckpoint)
+                .skip(CHECKPOINTS)
+                .forEach(period -> period.beginsAtCheckpoint = false);
+        dropUnreachable();
+    }
+
     /** A batch of successors leaves for the owner with an index. */
-    void recordSent(int owner, byte[] batch) {
-        sent.add(owner, batch);
-        if (!sent.isWhole()) {
-            close();
+    void recordSent(ShardMap map, int receiver, byte[] batch) {
+        record(new Mail(map, receiver, batch), period -> period.sent);
+    }
+
+    /** The states of a batch have come from the owner with an index, and were new. */
+    void recordReceived(ShardMap map, int sender, byte[] batch) {
+        record(new Mail(map, sender, batch), period -> period.received);
+    }
+
+    private void record(Mail mail, Function<Period, List<Mail>> list) {
+        long bytes = BYTES_PER_BATCH + mail.batch().length;
+        while (!pinned && isRecording() && mailBytes + bytes > mostMailBytes()) {
+            dropOldest();
+            dropUnreachable();
+        }
+        if (isRecording()) {
+            memory.take(bytes);
+            mailBytes += bytes;
+            periods.getFirst().mailBytes += bytes;
+            list.apply(periods.getFirst()).add(mail);
         }
     }
 
-    /** Follows the map of a repair, whose further shards are empty. Returns nothing unless it is whole. */
-    Optional<Work> beginRepair(BitSet lost) {
-        sent.beginRepair();
-        // The owner expands the states of its further shards during the repair, so the log goes on.
-        var _ = sent.endRepair();
-        return sent.since(1, lost).map(batches -> new Work(visited.iterator(), pending.iterator(), batches.iterator()));
+    private long mostMailBytes() {
+        double part = Math.min(1, (double) tableBytes.getAsLong() / pool.usedBytes());
+        return (long) (part * memory.roomBytes() / ROOM_PER_MAIL_BYTE);
     }
 
+    /** Returns what the owner had itself expanded at one of the last checkpoints, where 1 is the last, or at the base for {@link ShardRepair#NO_CHECKPOINT}. */
+    List<Tally> countedAt(int checkpointsBack) {
+        return since(checkpointsBack).getLast().countedBefore;
+    }
+
+    /** Returns the work since the same point. If that is a checkpoint, it is from now on the only one. */
+    Work returnTo(int checkpointsBack, BitSet lost) {
+        List<Period> since = since(checkpointsBack);
+        Period first = since.getLast();
+        Base base = checkpointsBack == ShardRepair.NO_CHECKPOINT && first.base != null
+                ? first.base
+                : new Base(List.of(), List.of());
+        periods.forEach(period -> period.beginsAtCheckpoint &= period.equals(first));
+        dropUnreachable();
+        return new Work(
+                base.visited(),
+                base.pending(),
+                mailOf(lost, since, period -> period.received),
+                mailOf(lost, since, period -> period.sent));
+    }
+
+    private List<Period> since(int checkpointsBack) {
+        List<Period> since = new ArrayList<>();
+        int passed = 0;
+        for (Period period : periods) {
+            since.add(period);
+            passed += period.beginsAtCheckpoint ? 1 : 0;
+            if (checkpointsBack == ShardRepair.NO_CHECKPOINT ? period.base != null : passed == checkpointsBack) {
+                return since;
+            }
+        }
+        throw new IllegalStateException("a repair needs more history than an owner has");
+    }
+
+    private static List<byte[]> mailOf(BitSet shards, List<Period> since, Function<Period, List<Mail>> list) {
+        Map<ShardMap, BitSet> theirOwners = new IdentityHashMap<>();
+        return since.reversed().stream()
+                .flatMap(period -> list.apply(period).stream())
+                .filter(mail -> theirOwners
+                        .computeIfAbsent(mail.map(), map -> map.ownersOf(shards))
+                        .get(mail.peer()))
+                .map(Mail::batch)
+                .toList();
+    }
+
+    /** The owner has gained states from a checkpoint, of which the base and the mail say nothing. */
+    void dropBase() {
+        for (Period period : periods) {
+            memory.giveBack(period.baseBytes);
+            period.baseBytes = 0;
+            period.base = null;
+        }
+        dropUnreachable();
+    }
+
+    private void dropUnreachable() {
+        while (isRecording() && !periods.getLast().beginsAtCheckpoint && periods.getLast().base == null) {
+            dropOldest();
+        }
+    }
+
+    private void dropOldest() {
+        Period oldest = periods.removeLast();
+        memory.giveBack(oldest.baseBytes + oldest.mailBytes);
+        mailBytes -= oldest.mailBytes;
+    }
+
+    /** It may be used again. */
     @Override
     public void close() {
-        sent.keepLatest(0);
-        visited = List.of();
-        pending = List.of();
-        baseMemory.close();
+        while (isRecording()) {
+            dropOldest();
+        }
     }
 }

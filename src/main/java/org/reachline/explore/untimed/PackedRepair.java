@@ -1,184 +1,112 @@
 package org.reachline.explore.untimed;
 
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.reachline.explore.untimed.table.StateWidths;
-import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
+import org.reachline.states.graph.Tally;
 
 /**
- * One owner's part in a {@link org.reachline.explore.shard.ShardRepair} of packed states. Used by the owner's thread.
+ * One owner's pass over its {@link PackedHistory.Work} in a {@link org.reachline.explore.shard.ShardRepair}. Used by the owner's thread.
  *
- * <p>It first goes through the {@link PackedHistory.Work}, and sends on the successors that lie in the lost shards. It counts those states anew,
- * since other owners may have expanded them. The tables must not change meanwhile, so what arrives has to wait.
- *
- * <p>A hint skips a step because of its state's predecessor. If that was lost, and were found again from this very state, each could leave
- * the step to the other. So all states of the lost shards are expanded here, without hints, until those shards have no more.
+ * <p>It sends again what it has sent to the lost shards. That is not enough, since a hint skips a step because of its state's predecessor. If
+ * that is lost, and were found again from this very state, each could leave the step to the other. So the states whose predecessors may be lost
+ * are expanded once more, without hints. Every hint that is still relied on then names a predecessor that is held, and was stored earlier. The
+ * search can therefore find the lost states again with hints, in any order. See {@code journal/recovering-a-share.md}.
  */
-final class PackedRepair implements AutoCloseable {
+final class PackedRepair {
     private static final int CHUNK_STATES = 256;
 
-    private final Tables tables;
-    private final LostShards lost;
-    private final PackedHistory.Work work;
+    private final ObjIntConsumer<long[]> route;
     private final StateWidths shape;
     private final BatchCodec codec;
-    private final Expansion expansion;
-
-    /** Successors that have not yet been looked up. */
-    private final StateQueue arrived;
-
-    /** New states of the lost shards, which are yet to be expanded. */
-    private final StateQueue remade;
-
-    /** What is left of the last batch of the work. */
-    private final StateQueue unread;
 
     /** Counts the states of the present stage. */
     private final Expansion recount;
 
+    private final Deque<Stage> stages = new ArrayDeque<>();
     private final StateBuffer successors = new StateBuffer(this::takeSuccessors);
     private final long[] chunk;
-    private Stage stage = Stage.PENDING;
 
-    private enum Stage {
-        PENDING,
-        VISITED,
-        SENT,
+    /** The states of the present batch, and how many of their words are dealt with. */
+    private long[] states = {};
 
-        LOST
-    }
+    private int done;
+    private boolean routesSuccessors;
 
-    /** What it needs of its owner. Each array has so many states at its front. */
-    interface Tables {
-        /** Sends away those of other owners, and {@link PackedRepair#add adds} the rest. */
-        void route(long[] states, int count);
+    /** Does something with each chunk of some batches, given its number of states, and at last with the counts of what that has expanded. */
+    private record Stage(Iterator<byte[]> batches, IntConsumer onChunk, Consumer<List<Tally>> atEnd) {}
 
-        /** Adds own states to the visited set, moves those that are new to the front, and returns how many they are. */
-        int keepNew(long[] states, int count);
-
-        void addPending(long[] states, int count);
-    }
-
-    /** The expansion has counted no state of the work. */
+    /**
+     * @param route takes successors, given how many lie at the front of an array
+     * @param counts gains those of the base's expanded states
+     */
     PackedRepair(
-            Tables tables,
+            ObjIntConsumer<long[]> route,
             LostShards lost,
             PackedHistory.Work work,
             StateGraph graph,
-            Expansion expansion,
-            MemoryPool memory) {
-        this.tables = tables;
-        this.lost = lost;
-        this.work = work;
-        this.expansion = expansion;
+            Expansion counts) {
+        this.route = route;
         shape = StateWidths.of(graph);
         codec = new BatchCodec(shape);
-        arrived = new StateQueue(shape, memory);
-        remade = new StateQueue(shape, memory);
-        unread = new StateQueue(shape, memory);
         recount = new Expansion(graph);
         chunk = new long[CHUNK_STATES * shape.words()];
+        stages.add(new Stage(
+                work.sent().iterator(), count -> route.accept(chunk, lost.moveToFront(chunk, count)), _ -> {}));
+        stages.add(new Stage(work.pending().iterator(), count -> expand(count, false), counts::subtract));
+        stages.add(new Stage(work.visited().iterator(), count -> expand(count, true), counts::inherit));
+        // Those states are counted in their turn, but the steps that they skip may be the only ones of some transition.
+        stages.add(new Stage(work.received().iterator(), count -> expand(count, true), counts::inheritFired));
     }
 
-    /** Takes successors of this owner's shards. */
-    void add(long[] states, int count) {
-        if (stage != Stage.LOST) {
-            arrived.add(states, count);
-            return;
-        }
-        int fresh = tables.keepNew(states, count);
-        int ofLost = lost.moveToFront(states, fresh);
-        remade.add(states, ofLost);
-        tables.addPending(Arrays.copyOfRange(states, ofLost * shape.words(), fresh * shape.words()), fresh - ofLost);
+    boolean isDone() {
+        return stages.isEmpty();
     }
 
-    boolean isIdle() {
-        return stage == Stage.LOST && arrived.size() == 0 && remade.size() == 0;
-    }
-
-    /** Deals with a chunk of states, and returns about how many words those had. It is not idle. */
+    /** Deals with a chunk of states, and returns about how many words those had. It is not done. */
     int advance() {
-        switch (stage) {
-            case PENDING -> {
-                if (!recountSome(work.pending())) {
-                    expansion.subtract(recount.takeTallies());
-                    stage = Stage.VISITED;
-                }
-            }
-            case VISITED -> {
-                if (!recountSome(work.visited())) {
-                    expansion.inherit(recount.takeTallies());
-                    stage = Stage.SENT;
-                }
-            }
-            case SENT -> {
-                int count = readChunk(work.sent());
-                tables.route(chunk, lost.moveToFront(chunk, count));
-                stage = count == 0 ? Stage.LOST : stage;
-            }
-
-            case LOST -> {
-                if (arrived.size() > 0) {
-                    add(chunk, arrived.take(chunk, CHUNK_STATES));
-                } else {
-                    expand(expansion, remade.take(chunk, CHUNK_STATES));
-                }
-            }
+        Stage stage = stages.element();
+        if (done < states.length) {
+            int words = Math.min(chunk.length, states.length - done);
+            System.arraycopy(states, done, chunk, 0, words);
+            done += words;
+            stage.onChunk().accept(words / shape.words());
+            return words;
         }
-        return chunk.length;
-    }
-
-    /** Leaves the states that it has not expanded to the search. */
-    void end() {
-        while (remade.size() > 0) {
-            tables.addPending(chunk, remade.take(chunk, CHUNK_STATES));
-        }
-        close();
-    }
-
-    /** Returns false if no state was left. */
-    private boolean recountSome(Iterator<byte[]> batches) {
-        int count = readChunk(batches);
-        expand(recount, count);
-        return count > 0;
-    }
-
-    /** Fills the chunk with the next states of some batches, and returns how many. */
-    private int readChunk(Iterator<byte[]> batches) {
-        if (unread.size() == 0 && batches.hasNext()) {
-            byte[] batch = batches.next();
-            long[] states = new long[codec.countOf(batch) * shape.words()];
+        if (stage.batches().hasNext()) {
+            byte[] batch = stage.batches().next();
+            states = new long[codec.countOf(batch) * shape.words()];
+            done = 0;
             codec.read(batch, states);
-            unread.add(states, codec.countOf(batch));
+        } else {
+            stages.remove().atEnd().accept(recount.takeTallies());
         }
-        return unread.size() == 0 ? 0 : unread.take(chunk, CHUNK_STATES);
+        return 1;
     }
 
     /** Expands the first states of the chunk, without their hints. */
-    private void expand(Expansion counting, int count) {
+    private void expand(int count, boolean routes) {
+        routesSuccessors = routes;
         for (int at = 0; at < count * shape.words(); at += shape.words()) {
             chunk[at] &= -1L << shape.hintBits();
         }
-        for (int done = 0; done < count; ) {
-            done = counting.expand(chunk, done, count, successors);
+        for (int expanded = 0; expanded < count; ) {
+            expanded = recount.expand(chunk, expanded, count, successors);
             takeSuccessors(successors);
         }
     }
 
     private void takeSuccessors(StateBuffer buffer) {
-        int count = buffer.length() / shape.words();
-        if (stage != Stage.PENDING) {
-            tables.route(buffer.words(), stage == Stage.VISITED ? lost.moveToFront(buffer.words(), count) : count);
+        if (routesSuccessors) {
+            route.accept(buffer.words(), buffer.length() / shape.words());
         }
         buffer.setLength(0);
-    }
-
-    @Override
-    public void close() {
-        arrived.close();
-        remade.close();
-        unread.close();
     }
 }

@@ -75,13 +75,21 @@ final class PackedShards implements MemoryShards {
 
     private @Nullable PackedRepair repair;
 
-    /** The shards that the latest rollback has to load. */
+    /** The shards that the latest repair has to load. */
     private @Nullable LostShards toLoad;
+
+    private boolean rollsBack;
+
+    /** Whether the next maps are those of a repair. */
+    private boolean resumed;
+
+    /** The shards that it had when it last expanded or refired. To drop any others does not end its history. */
+    private BitSet searchedIn = new BitSet();
 
     private final PackedHistory history;
     private boolean expectsRepairs;
 
-    /** The log begins anew with a repair. It then rests until the next checkpoint, which writes all states to it. */
+    /** A log that begins anew rests until the next checkpoint, which writes all states to it. */
     private boolean logLacksStates;
 
     /** Whether the history has had its chance to begin under the present map. */
@@ -123,7 +131,10 @@ final class PackedShards implements MemoryShards {
         BitSet after = map.shardsOf(self);
         boolean sameShards = Arrays.equals(map.function(), routes.map().function());
         boolean loses = sameShards ? !contains(after, before) : after.cardinality() < ShardMap.SHARDS;
-        history.assign(map, loses, !sameShards || !contains(before, after));
+        if (resumed ? !contains(after, searchedIn) : !sameShards || !after.equals(before)) {
+            history.close();
+        }
+        searchedIn = resumed ? searchedIn : after;
         historyTried = false;
         if (visited.size() > 0 && loses) {
             visited.startSifting();
@@ -165,14 +176,22 @@ final class PackedShards implements MemoryShards {
         int count = codec.countOf(batch);
         long[] arrived = read(batch);
         if (kind == BatchKind.SUCCESSORS) {
-            addSuccessors(arrived, count);
+            int fresh = addSuccessors(arrived, count);
+            if (fresh > 0 && shape.hintBits() > 0 && history.isRecording()) {
+                history.recordReceived(
+                        routes.map(), BatchCodec.senderOf(batch), codec.write(BatchKind.KNOWN, arrived, fresh));
+            }
         } else if (kind == BatchKind.KNOWN) {
             addKnown(arrived, count);
         } else {
-            int own = routes.pending().takeForeign(arrived, count);
-            pending.add(arrived, own);
-            keepNew(arrived, own);
+            addPending(arrived, count);
         }
+    }
+
+    private void addPending(long[] found, int count) {
+        int own = routes.pending().takeForeign(found, count);
+        pending.add(found, own);
+        keepNew(found, own);
     }
 
     private void addKnown(long[] known, int count) {
@@ -197,24 +216,32 @@ final class PackedShards implements MemoryShards {
 
     @Override
     public void resume() {
-        endRepair();
+        repair = null;
+        resumed = true;
+        history.pin(true);
         listedParts.clear();
         expectsParts = false;
         mostListedBytes = -1;
     }
 
     @Override
+    public boolean canRefire(int checkpointsBack) {
+        return checkpointsBack == NO_CHECKPOINT
+                ? history.hasBase() || hasRoomForBase()
+                : checkpointsBack <= history.checkpoints();
+    }
+
+    @Override
     public void beginRepair(BitSet lost) {
-        log.clear();
-        logLacksStates = true;
-        PackedHistory.Work work = history.beginRepair(lost).orElseGet(() -> {
-            expansion.inheritOwn();
-            return PackedHistory.Work.ofAll(inPlaceOfLog(), pending.batches(codec));
-        });
-        expansion.dropInherited();
-        // Successors may arrive before this owner is told to refire, so it begins at once.
-        repair = new PackedRepair(
-                new RepairedTables(), new LostShards(lost, shape, routes.map()), work, graph, expansion, memory);
+        resumed = false;
+        rollsBack = false;
+        toLoad = new LostShards(lost, shape, routes.map());
+    }
+
+    /** The checkpoint brings the counts of all that was expanded before it. */
+    @Override
+    public void beginRestoring(int checkpointsBack) {
+        expansion.countSince(history.countedAt(checkpointsBack));
     }
 
     @Override
@@ -224,6 +251,8 @@ final class PackedShards implements MemoryShards {
         history.close();
         var _ = expansion.takeTallies();
         toLoad = new LostShards(lost, shape, next);
+        rollsBack = true;
+        resumed = false;
         // No state of a shard that it is about to lose will be left, so there is nothing to sift for.
         routes = new Routes(shape, new ShardMap(next.function(), new short[0]), -1);
     }
@@ -236,11 +265,17 @@ final class PackedShards implements MemoryShards {
 
     @Override
     public void restoreLost(byte[] batch) {
-        if (BatchKind.of(batch) == BatchKind.KNOWN) {
-            long[] saved = read(batch);
-            addKnown(saved, requireNonNull(toLoad).moveToFront(saved, codec.countOf(batch)));
-        } else {
+        BatchKind kind = BatchKind.of(batch);
+        if (kind == BatchKind.TALLIES || (kind == BatchKind.PENDING && rollsBack)) {
             absorb(batch);
+            return;
+        }
+        long[] saved = read(batch);
+        int lost = requireNonNull(toLoad).moveToFront(saved, codec.countOf(batch));
+        if (kind == BatchKind.KNOWN) {
+            addKnown(saved, lost);
+        } else {
+            addPending(saved, lost);
         }
     }
 
@@ -250,12 +285,41 @@ final class PackedShards implements MemoryShards {
     }
 
     @Override
-    public void refire(int checkpointsBack) {}
+    public void noteCheckpoint() {
+        history.beginAtCheckpoint(expansion.ownTallies());
+    }
+
+    @Override
+    public void refire(int checkpointsBack, BitSet restored, BitSet empty) {
+        BitSet lost = checkpointsBack == NO_CHECKPOINT ? empty : restored;
+        searchedIn = routes.map().shardsOf(routes.self());
+        if (checkpointsBack == NO_CHECKPOINT) {
+            if (!history.hasBase()) {
+                takeBase();
+            }
+            expansion.countSince(history.countedAt(NO_CHECKPOINT));
+        } else if (restored.intersects(searchedIn)) {
+            history.dropBase();
+        }
+        repair = new PackedRepair(
+                this::addSuccessors,
+                new LostShards(lost, shape, routes.map()),
+                history.returnTo(checkpointsBack, lost),
+                graph,
+                expansion);
+    }
+
+    @Override
+    public long uncountedStates() {
+        return visited.size()
+                - pending.size()
+                - expansion.tallies().stream().mapToLong(Tally::weight).sum();
+    }
 
     @Override
     public boolean settle() {
         int work = 0;
-        while (repair != null && !repair.isIdle() && work < portions.work()) {
+        while (repair != null && !repair.isDone() && work < portions.work()) {
             work += repair.advance();
         }
         return work > 0;
@@ -263,39 +327,19 @@ final class PackedShards implements MemoryShards {
 
     @Override
     public boolean settled() {
-        return repair == null || repair.isIdle();
-    }
-
-    private void endRepair() {
-        if (repair != null) {
-            repair.end();
-            repair = null;
-        }
-    }
-
-    private final class RepairedTables implements PackedRepair.Tables {
-
-        @Override
-        public void route(long[] successors, int count) {
-            addSuccessors(successors, count);
-        }
-
-        @Override
-        public int keepNew(long[] own, int count) {
-            return PackedShards.this.keepNew(own, count);
-        }
-
-        @Override
-        public void addPending(long[] own, int count) {
-            pending.add(own, count);
-        }
+        return repair == null || repair.isDone();
     }
 
     @Override
     public boolean expand() {
-        endRepair();
+        repair = null;
+        history.pin(false);
         if (expectsRepairs && !historyTried) {
-            keepHistory();
+            // All states that were moved or restored have arrived by now.
+            historyTried = true;
+            if (!history.hasBase() && hasRoomForBase()) {
+                takeBase();
+            }
         }
         boolean any = pending.size() > 0;
         for (int work = 0; work < portions.work() && pending.size() > 0; ) {
@@ -312,13 +356,12 @@ final class PackedShards implements MemoryShards {
         return any;
     }
 
-    /** All states that were moved or restored have arrived by now. */
-    private void keepHistory() {
-        historyTried = true;
-        long bytes = (visited.size() + pending.size()) * shape.bytes();
-        if (!history.isWhole() && history.begin(bytes, inPlaceOfLog(), pending.batches(codec))) {
-            expansion.inheritOwn();
-        }
+    private boolean hasRoomForBase() {
+        return history.hasRoomForBase((visited.size() + pending.size()) * shape.bytes());
+    }
+
+    private void takeBase() {
+        history.beginAtBase(expansion.ownTallies(), inPlaceOfLog(), pending.batches(codec));
     }
 
     private void takeInEarly(StateBuffer crowded) {
@@ -327,13 +370,11 @@ final class PackedShards implements MemoryShards {
         crowds.take(Math.max(0, routes.successors().bytesToLeave() - crowds.heldBytes()));
     }
 
-    private void addSuccessors(long[] successors, int count) {
-        int own = routes.successors().takeForeign(successors, count);
-        if (repair == null) {
-            pending.add(successors, keepNew(successors, own));
-        } else {
-            repair.add(successors, own);
-        }
+    /** Moves the own states that are new to the front, and returns how many they are. */
+    private int addSuccessors(long[] successors, int count) {
+        int fresh = keepNew(successors, routes.successors().takeForeign(successors, count));
+        pending.add(successors, fresh);
+        return fresh;
     }
 
     /** Adds own states to the visited set, moves those that are new to the front, and returns how many they are. */
@@ -396,7 +437,8 @@ final class PackedShards implements MemoryShards {
             outlet.send(routes.map().owners()[0], BatchCodec.write(expansion.takeTallies()));
         }
         routes.successors().drain((owner, batch) -> {
-            history.recordSent(owner, batch);
+            BatchCodec.sign(batch, routes.self());
+            history.recordSent(routes.map(), owner, batch);
             outlet.send(owner, batch);
         });
         routes.known().drain(outlet);
@@ -418,10 +460,22 @@ final class PackedShards implements MemoryShards {
     }
 
     @Override
+    public void restartLog() {
+        log.clear();
+        logLacksStates = true;
+    }
+
+    /** A fault may keep the caller from taking all. */
+    @Override
     public Iterator<byte[]> takeUnlogged() {
-        boolean any = logLacksStates;
-        logLacksStates = false;
-        return any ? inPlaceOfLog() : Collections.emptyIterator();
+        Iterator<byte[]> unlogged = logLacksStates ? inPlaceOfLog() : Collections.emptyIterator();
+        return new AbstractIterator<>() {
+            @Override
+            protected byte @Nullable [] computeNext() {
+                logLacksStates = unlogged.hasNext();
+                return logLacksStates ? unlogged.next() : endOfData();
+            }
+        };
     }
 
     @Override
@@ -519,9 +573,7 @@ final class PackedShards implements MemoryShards {
 
     @Override
     public void close() {
-        if (repair != null) {
-            repair.close();
-        }
+
         history.close();
         crowds.close();
         visited.close();

@@ -23,7 +23,6 @@ final class CheckpointReader implements StateReader {
     /** A needed file that is lost stays in this count, so the worker never seems to have finished. */
     private int ahead;
 
-    /** Files that are not {@code needed} are given up as soon as one is lost. */
     CheckpointReader(
             Consumer<byte[]> shards, boolean needed, FileFinder finder, List<StoredFile> wanted, Consumer<Note> notes) {
         this.shards = shards;
@@ -63,8 +62,7 @@ final class CheckpointReader implements StateReader {
         if (needed) {
             notes.accept(new Note.Lost(file.name(), finder.givenUp()));
         } else {
-            notes.accept(new Note.Unread());
-            unread.clear();
+            notes.accept(new Note.Unread(file.name()));
             ahead--;
         }
     }

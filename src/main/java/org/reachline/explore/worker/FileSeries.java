@@ -64,7 +64,13 @@ final class FileSeries {
         passed.alone.or(alone);
         passed.written = written;
         passed.begun = begun;
+        passed.follow(written);
         return passed;
+    }
+
+    /** Returns an empty series for the same worker, with further names. */
+    FileSeries successor() {
+        return new FileSeries(session, worker, prefix + "anew-");
     }
 
     String prefix() {
@@ -118,15 +124,19 @@ final class FileSeries {
 
     void write(byte[] content) {
         if (failure == null) {
-            writing++;
             CompletableFuture<Void> write = session.files().write(prefix + begun++, content);
             written = CompletableFuture.allOf(written, write);
-            worker.await(write, _ -> writing--, cause -> {
-                writing--;
-                failure = cause;
-                deleteUnsecured();
-            });
+            follow(write);
         }
+    }
+
+    private void follow(CompletableFuture<Void> write) {
+        writing++;
+        worker.await(write, _ -> writing--, cause -> {
+            writing--;
+            failure = cause;
+            deleteUnsecured();
+        });
     }
 
     /**

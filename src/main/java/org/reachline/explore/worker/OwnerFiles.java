@@ -70,11 +70,11 @@ final class OwnerFiles {
                 session::nanoTime);
     }
 
-    /** Returns the reader of this owner's share of a checkpoint's files. See {@link CheckpointReader} for the arguments. */
-    StateReader load(WaveOrder.Load order, Consumer<byte[]> shards, boolean needed, List<SearchParty> owners) {
+    /** Returns the reader of this owner's share of a checkpoint's files.  */
+    StateReader load(WaveOrder.Load order, Consumer<byte[]> shards, List<SearchParty> owners) {
         return new CheckpointReader(
                 shards,
-                needed,
+                order.needed(),
                 new FileFinder(session, worker, order.patience(), SearchParty.nodesOf(owners)),
                 order.readings().stream()
                         .filter(reading -> reading.worker() == seat.number())

@@ -34,6 +34,7 @@ final class OwnerLog {
     private final SequencedMap<CheckpointId, Mark> marks = new LinkedHashMap<>();
     private byte[] function = {};
     private BitSet owned = new BitSet();
+    private boolean hasForeignStates;
 
     /** The log had so many files, and the owner has had these shards ever since. */
     private record Mark(int files, BitSet shards) {}
@@ -45,12 +46,31 @@ final class OwnerLog {
         series.add(new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number())));
     }
 
-    /** Lets go of what earlier attempts have logged, since the tables are about to change in ways that it does not record. */
+    /** Whether it may have states that the owner no longer holds. They do no harm as long as another owner does. */
+    boolean hasForeignStates() {
+        return hasForeignStates;
+    }
+
+    /** The owner drops shards without a new map. */
+    void noteDropped() {
+        hasForeignStates = true;
+    }
+
+    /** Lets go of all that it has. */
     void beginAnew() {
+        FileSeries next = series.getLast().successor();
+        close();
         marks.clear();
-        List<FileSeries> earlier = series.subList(0, series.size() - 1);
-        earlier.forEach(FileSeries::deleteUnsecured);
-        earlier.clear();
+        series.clear();
+        series.add(next);
+        hasForeignStates = false;
+    }
+
+    List<String> prefixes() {
+        return series.stream()
+                .filter(files -> files.size() > 0)
+                .map(FileSeries::prefix)
+                .toList();
     }
 
     void write(byte[] content) {
@@ -62,7 +82,7 @@ final class OwnerLog {
     }
 
     boolean writing() {
-        return series.getLast().writing();
+        return series.stream().anyMatch(FileSeries::writing);
     }
 
     boolean broken() {
@@ -87,7 +107,10 @@ final class OwnerLog {
 
     /** The owner has a new map. */
     void assign(ShardMap map, int self) {
+        BitSet before = owned;
         owned = map.shardsOf(self);
+        hasForeignStates |=
+                before.stream().anyMatch(shard -> !owned.get(shard) || !Arrays.equals(function, map.function()));
         marks.values()
                 .forEach(mark -> mark.shards().and(Arrays.equals(function, map.function()) ? owned : new BitSet()));
         function = map.function();
@@ -106,10 +129,8 @@ final class OwnerLog {
     List<KeptShards.Fallback> fallbacks() {
         List<KeptShards.Fallback> fallbacks = new ArrayList<>();
         marks.forEach((checkpoint, mark) -> {
-            List<String> prefixes = new ArrayList<>();
-            splitAt(mark, (files, before) -> prefixes.addAll(before > 0 ? List.of(files.prefix()) : List.of()));
             if (mark.files() > 0 && !mark.shards().isEmpty() && !written().isCompletedExceptionally()) {
-                fallbacks.add(new KeptShards.Fallback(checkpoint, mark.shards().toLongArray(), prefixes));
+                fallbacks.add(new KeptShards.Fallback(checkpoint, mark.shards().toLongArray()));
             }
         });
         return fallbacks;

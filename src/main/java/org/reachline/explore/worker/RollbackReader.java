@@ -36,7 +36,7 @@ final class RollbackReader implements StateReader {
         FileFinder finder = new FileFinder(session, worker, new ReaderPatience(0, List.of(), Map.of()), List.of());
         reader = new CheckpointReader(forget, false, finder, log.beginRollback(checkpoint), unread);
         worker.await(log.written(), _ -> written = true, _ -> {
-            unread.accept(new Note.Unread());
+            unread.accept(new Note.Unread("the log"));
             written = true;
         });
     }

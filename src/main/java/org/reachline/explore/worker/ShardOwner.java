@@ -149,8 +149,6 @@ final class ShardOwner implements AutoCloseable {
             flush(flush, requireNonNull(surviving));
         } else if (order instanceof WaveOrder.Repair repair) {
             repair(repair, requireNonNull(surviving));
-        } else if (order instanceof WaveOrder.RollBack rollBack) {
-            rollBack(rollBack, requireNonNull(surviving));
         }
         if (exchange == null) {
             return;
@@ -160,13 +158,26 @@ final class ShardOwner implements AutoCloseable {
                 if (exchange.owners().getFirst().equals(seat)) {
                     forward().addEntries();
                 }
+                if (repairing) {
+                    requireNonNull(surviving).noteRepaired();
+                    notes.add(new Note.Uncounted(surviving.shards.uncountedStates()));
+                }
             }
-            case WaveOrder.Refire refire -> requireNonNull(surviving).refire(refire.restored());
+            case WaveOrder.Loaded loaded ->
+                requireNonNull(surviving).noteLoaded(BitSet.valueOf(loaded.shards()), loaded.checkpoint());
+            case WaveOrder.Refire refire -> {
+                if (!refire.intact()) {
+                    requireNonNull(surviving)
+                            .refire(
+                                    refire.checkpoint(),
+                                    BitSet.valueOf(refire.restored()),
+                                    BitSet.valueOf(refire.empty()));
+                }
+            }
             case WaveOrder.Load load ->
                 reader = files.load(
                         load,
                         repairing ? requireNonNull(surviving).shards::restoreLost : forward()::absorb,
-                        !repairing,
                         exchange.owners());
             case WaveOrder.LoadParts(GraphManifest graph) ->
                 reader = new PartReader(
@@ -194,6 +205,9 @@ final class ShardOwner implements AutoCloseable {
                 noteCheckpoint(checkpoint);
                 files.extendLog(forward(), true);
                 log.mark(checkpoint);
+                if (surviving != null && owning) {
+                    surviving.noteSearched();
+                }
             }
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
                 scout.close();
@@ -214,7 +228,6 @@ final class ShardOwner implements AutoCloseable {
                     WaveOrder.Assign _,
                     WaveOrder.Flush _,
                     WaveOrder.Repair _,
-                    WaveOrder.RollBack _,
                     WaveOrder.Leave _ -> {}
         }
     }
@@ -457,19 +470,18 @@ final class ShardOwner implements AutoCloseable {
 
     private void repair(WaveOrder.Repair order, SurvivingTables tables) {
         BitSet lost = BitSet.valueOf(order.lost());
-        log.beginAnew();
-        tables.keepOnly(
-                order.assignment().map().shardsOf(order.assignment().owners().indexOf(seat)), lost);
-        assign(order.assignment());
-        tables.shards.beginRepair(lost);
+        WaveOrder.Assign next = order.assignment();
         repairing = true;
-    }
-
-    private void rollBack(WaveOrder.RollBack order, SurvivingTables tables) {
-        tables.beginRollback(order.assignment().map(), BitSet.valueOf(order.lost()));
-        assign(order.assignment());
-        reader = new RollbackReader(session, worker, log, order.checkpoint(), tables.shards::forget, notes::add);
-        repairing = true;
+        if (order.rollsBack()) {
+            tables.beginRollback(next.map(), lost);
+            assign(next);
+            reader = new RollbackReader(
+                    session, worker, log, requireNonNull(order.checkpoint()), tables.shards::forget, notes::add);
+        } else {
+            tables.keepOnly(next.map().shardsOf(next.owners().indexOf(seat)), lost);
+            assign(next);
+            tables.beginRepair(lost, order.checkpoint(), order.keepsLogs());
+        }
     }
 
     /** Whether a fault now would leave it tables that another node's attempt could use. */

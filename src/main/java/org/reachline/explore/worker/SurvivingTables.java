@@ -37,7 +37,7 @@ final class SurvivingTables implements AutoCloseable {
     final OwnerLog log = new OwnerLog();
 
     private final SightingLog sightings = new SightingLog();
-    private final Queue<CheckpointId> contained = EvictingQueue.create(CheckpointLog.KEPT);
+    private final Queue<SearchPast.Contained> contained = EvictingQueue.create(CheckpointLog.KEPT);
 
     /** The checkpoints that these tables have had a part in, the latest first. */
     private final List<CheckpointId> saved = new ArrayList<>();
@@ -48,8 +48,10 @@ final class SurvivingTables implements AutoCloseable {
     /** The shards that it is known to hold whole. Those that it is being handed are not yet among them. */
     private BitSet whole = new BitSet();
 
-    /** The states that it held when the epoch began. What a move or a repair adds is dropped if a fault cuts that short. */
-    private long statesBeforeEpoch;
+    private KeptShards.Behind behind = KeptShards.Behind.NONE;
+
+    /** The states of its whole shards, until it has searched. What a move or a load adds is dropped if a fault cuts that short. */
+    private long wholeStates;
 
     private boolean shared;
     private boolean searched;
@@ -84,7 +86,7 @@ final class SurvivingTables implements AutoCloseable {
         assignment = next;
         links = nextLinks;
         searched = false;
-        statesBeforeEpoch = heldStates();
+        wholeStates = heldStates();
         busyNanos = 0;
         contained.clear();
         contained.addAll(next.past().contained());
@@ -95,32 +97,64 @@ final class SurvivingTables implements AutoCloseable {
         if (!searched) {
             searched = true;
             whole = owned();
+            noteRepaired();
         }
     }
 
     void noteSaved(CheckpointId checkpoint) {
         if (shared) {
-            contained.add(checkpoint);
+            contained.add(new SearchPast.Contained(checkpoint));
             saved.addFirst(checkpoint);
             shards.noteCheckpoint();
         }
     }
 
-    /** The lost shards have been loaded from a checkpoint, if there is one. */
-    void refire(@Nullable CheckpointId restored) {
-        if (restored != null && whole.isEmpty()) {
+    /** Follows the assignment of a repair. */
+    void beginRepair(BitSet lost, @Nullable CheckpointId source, boolean keepsLog) {
+        shards.beginRepair(lost);
+        if (checkpointsBack(source) != ShardRepair.NO_CHECKPOINT) {
+            shards.beginRestoring(checkpointsBack(source));
+        }
+        // A state of a shard that begins empty must not come back as known by way of this log.
+        boolean mayHaveLostStates = source == null && !lost.isEmpty() && log.hasForeignStates();
+        if (!keepsLog || mayHaveLostStates || log.written().isCompletedExceptionally()) {
+            log.beginAnew();
+            shards.restartLog();
+        }
+    }
+
+    /** Some shards hold all that they will get from a checkpoint, if there is one. */
+    void noteLoaded(BitSet loaded, @Nullable CheckpointId source) {
+        if (source != null && whole.isEmpty() && !saved.contains(source)) {
             // All its states are from that checkpoint, just as if it had saved them.
-            saved.addFirst(restored);
+            saved.addFirst(source);
             shards.noteCheckpoint();
         }
-        int index = restored == null ? -1 : saved.indexOf(restored);
-        shards.refire(index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1);
+        loaded.and(owned());
+        whole.or(loaded);
+        behind = new KeptShards.Behind(loaded.toLongArray(), source);
+        wholeStates = heldStates();
+    }
+
+    void refire(@Nullable CheckpointId source, BitSet restored, BitSet empty) {
+        int back = checkpointsBack(source);
+        shards.refire(back, restored, empty);
         // Later ones were never committed. If they still counted, faults that cut two short would make every repair
         // fire all steps again.
         saved.clear();
-        if (index >= 0) {
-            saved.add(restored);
+        if (back != ShardRepair.NO_CHECKPOINT) {
+            saved.add(source);
         }
+    }
+
+    private int checkpointsBack(@Nullable CheckpointId checkpoint) {
+        int index = checkpoint == null ? -1 : saved.indexOf(checkpoint);
+        return index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1;
+    }
+
+    /** All owners have sent again what its shards lacked. */
+    void noteRepaired() {
+        behind = KeptShards.Behind.NONE;
     }
 
     /** Takes note of what is being reported, since the report may be lost. */
@@ -145,11 +179,19 @@ final class SurvivingTables implements AutoCloseable {
                 searched,
                 owned().toLongArray(),
                 whole.toLongArray(),
+                behind,
                 links.counts(),
-                searched ? heldStates() : Math.min(heldStates(), statesBeforeEpoch),
+                searched ? heldStates() : Math.min(heldStates(), wholeStates),
                 shards.pendingWork(),
                 busyNanos,
-                log.fallbacks());
+                new KeptShards.Recall(
+                        saved.stream()
+                                .filter(id -> shards.canRefire(checkpointsBack(id)))
+                                .limit(CheckpointLog.KEPT)
+                                .toList(),
+                        shards.canRefire(ShardRepair.NO_CHECKPOINT),
+                        log.prefixes(),
+                        log.fallbacks()));
         return Stream.<Note>concat(
                         Stream.of(new Note.Survived(kept)),
                         sightings.list().stream().map(Note.Sighted::new))
@@ -179,16 +221,22 @@ final class SurvivingTables implements AutoCloseable {
             kept.stream().forEach(shard -> owners[shard] = 0);
             shards.assign(new ShardMap(assignment.map().function(), owners), 0);
             dropOutgoing();
+            log.noteDropped();
         }
         whole = kept;
+        BitSet stillBehind = BitSet.valueOf(behind.shards());
+        stillBehind.and(kept);
+        behind = new KeptShards.Behind(stillBehind.toLongArray(), behind.checkpoint());
     }
 
-    /** Drops all that is outgoing or pending. No shard is whole again before the search goes on. */
+    /** Drops all that is outgoing or pending. No shard is whole again before the checkpoint is loaded. */
     void beginRollback(ShardMap next, BitSet lost) {
         shards.resume();
         dropOutgoing();
         shards.beginRollback(next, lost);
         whole.clear();
+        saved.clear();
+        behind = KeptShards.Behind.NONE;
     }
 
     /** Gives shards that are judging their forward tables back, and returns whether it could. */

@@ -52,7 +52,8 @@ class ManifestTest {
         Function<ShardMap, Boolean> isRead = saving -> Manifest.empty(new byte[0])
                 .savedBy(checkpoint, new WaveOrder.Assign(1, owners, saving))
                 .index()
-                .mayHold(files.getFirst(), inMemory.shardsOf(1));
+                .shardsOf(files.getFirst())
+                .intersects(inMemory.shardsOf(1));
 
         assertThat(isRead.apply(inMemory)).isFalse();
         assertThat(isRead.apply(onDisk)).isTrue();

@@ -64,7 +64,7 @@ class RepairPlanTest {
         Manifest saved = manifestOf(otherEncoding ? new byte[] {7} : new byte[0], function, 0, 0)
                 .savedBy(ID, new WaveOrder.Assign(1, WORKERS, new ShardMap(function, owners)));
 
-        assertThat(choose(List.of(ID), 0, saved).orElseThrow().files()).hasSize(files);
+        assertThat(choose(List.of(ID), 0, saved).orElseThrow().files(SPACE)).hasSize(files);
     }
 
     /** The survivors have 300 states, and have been busy for 10 s. */
@@ -123,7 +123,11 @@ class RepairPlanTest {
     /** The last of four owners is lost, after the search has been busy for some time. */
     private static Optional<RepairPlan> choose(List<CheckpointId> contained, int busySeconds, Manifest saved) {
         SearchPast past = new SearchPast(
-                new SearchPast.Start(3, 0), List.of(), TimeUnit.SECONDS.toNanos(busySeconds), 0, contained);
+                new SearchPast.Start(3, 0),
+                List.of(),
+                TimeUnit.SECONDS.toNanos(busySeconds),
+                0,
+                contained.stream().map(SearchPast.Contained::new).toList());
         KeptShards.BatchCounts none = new KeptShards.BatchCounts(new int[4], new int[4], new int[4]);
         List<KeptShards> kept = new ArrayList<>();
         for (int owner = 0; owner < 3; owner++) {
@@ -131,13 +135,28 @@ class RepairPlanTest {
             own.set(owner * ShardMap.SHARDS / 4, (owner + 1) * ShardMap.SHARDS / 4);
             long[] shards = own.toLongArray();
             kept.add(new KeptShards(
-                    owner, past, new byte[0], new byte[0], 1, owner, true, shards, shards, none, 100, 1, 0, List.of()));
+                    owner,
+                    past,
+                    new byte[0],
+                    new byte[0],
+                    1,
+                    owner,
+                    true,
+                    shards,
+                    shards,
+                    KeptShards.Behind.NONE,
+                    none,
+                    100,
+                    1,
+                    0,
+                    new KeptShards.Recall(contained, true, List.of(), List.of())));
         }
-        return RepairPlan.choose(
-                SPACE,
-                new Muster(WORKERS, kept),
-                Optional.of(new Checkpoints.Saved(POINTER, saved)),
-                ReaderPatience.ENDLESS);
+        return new RepairChoice(
+                        SPACE,
+                        new Muster(WORKERS, kept),
+                        Optional.of(new Checkpoints.Saved(POINTER, saved)),
+                        ReaderPatience.ENDLESS)
+                .choose();
     }
 
     /** Returns how many shards each owner has, once a newcomer has joined. */

@@ -6,6 +6,7 @@ import static org.reachline.explore.forward.Owners.takeTurn;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -113,7 +114,7 @@ class MarkingHandoverTest {
         List<ShardRepair> repairs = owners.stream().map(ShardRepair.class::cast).toList();
         repairs.forEach(owner -> owner.beginRepair(map.shardsOf(0)));
         checkpoint.forEach(repairs.getFirst()::restoreLost);
-        repairs.forEach(owner -> owner.refire(1));
+        repairs.forEach(owner -> owner.refire(1, map.shardsOf(0), new BitSet()));
         for (Shards owner : owners) {
             while (owner.settle()) {}
         }

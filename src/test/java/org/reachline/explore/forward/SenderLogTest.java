@@ -254,7 +254,7 @@ class SenderLogTest {
             note(owners.indexOf(newcomer), files);
             for (int owner = 0; owner < OWNERS; owner++) {
                 int index = noted.get(owner).indexOf(files);
-                repair(owner).refire(index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1);
+                repair(owner).refire(index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1, lost, new BitSet());
                 noted.set(owner, new ArrayList<>(index < 0 ? List.of() : List.of(files)));
             }
             while (!owners.stream().filter(Shards::settle).toList().isEmpty()) {

@@ -95,6 +95,15 @@ final class Coverage {
     /** By attempt: how many shards its last repair was to make again. */
     final Map<Long, Integer> lostShards = new TreeMap<>();
 
+    /** By attempt: how many shards its repair or rollback was to load. */
+    final Map<Long, Integer> loaded = new TreeMap<>();
+
+    /** By attempt: how many shards its repair has taken from a checkpoint in the end. */
+    final Map<Long, Integer> restoredShards = new TreeMap<>();
+
+    /** How many reports of surviving tables have been sent. */
+    int survivors;
+
     /** The attempts whose owners were told to fire steps again. */
     final Set<Long> refired = new HashSet<>();
 
@@ -132,6 +141,7 @@ final class Coverage {
     /** Sees the messages between nodes. */
     void sending(Envelope envelope) {
         if (envelope.message() instanceof SearchMessage.Report report) {
+            survivors += report.status().notesOf(Note.Survived.class).size();
             note(Feature.LOST_A_FILE, !report.status().notesOf(Note.Lost.class).isEmpty());
             note(
                     Feature.WIDENED_TIMED,
@@ -164,8 +174,14 @@ final class Coverage {
 
     private void seeRepair(long attempt, WaveOrder order) {
         note(Feature.SAVED_BEFORE_A_MOVE, order instanceof WaveOrder.Match && refired.contains(attempt));
+        if (order instanceof WaveOrder.Repair repair && repair.checkpoint() != null) {
+            loaded.put(attempt, BitSet.valueOf(repair.lost()).cardinality());
+        }
         if (order instanceof WaveOrder.Flush flush) {
             note(Feature.RESENT_BATCHES, Arrays.stream(flush.mostMissing()).anyMatch(count -> count > 0));
+        } else if (order instanceof WaveOrder.Repair repair && repair.rollsBack()) {
+            rolledBack.put(attempt, BitSet.valueOf(repair.lost()).cardinality());
+            reached.add(Feature.ROLLED_BACK);
         } else if (order instanceof WaveOrder.Repair repair) {
             lostShards.put(attempt, BitSet.valueOf(repair.lost()).cardinality());
             note(Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE, repair.assignment().epoch() > 1);
@@ -176,13 +192,12 @@ final class Coverage {
                     lostShards.containsKey(attempt)
                             && !refired.contains(attempt)
                             && !load.readings().isEmpty());
-        } else if (order instanceof WaveOrder.RollBack rollBack) {
-            rolledBack.put(attempt, BitSet.valueOf(rollBack.lost()).cardinality());
-            reached.add(Feature.ROLLED_BACK);
+
         } else if (order instanceof WaveOrder.Begin && refired.contains(attempt)) {
             reseeded.add(attempt);
-        } else if (order instanceof WaveOrder.Refire) {
+        } else if (order instanceof WaveOrder.Refire refire) {
             refired.add(attempt);
+            restoredShards.put(attempt, BitSet.valueOf(refire.restored()).cardinality());
         }
     }
 

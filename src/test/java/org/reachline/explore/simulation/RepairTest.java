@@ -3,7 +3,6 @@ package org.reachline.explore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
-import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -29,8 +29,8 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
-import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.ShardRepair;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.WorkLimits;
@@ -67,10 +67,17 @@ class RepairTest {
         PACKED,
 
         /** Packed states of a task that is large enough for them to have hints. */
-        HINTED;
+        HINTED,
+
+        /** The same, of owners whose history never reaches back to a checkpoint, as for lack of memory. */
+        SHORT_HISTORY;
 
         boolean isPacked() {
-            return this == PACKED || this == HINTED;
+            return this == PACKED || hasHints();
+        }
+
+        boolean hasHints() {
+            return this == HINTED || this == SHORT_HISTORY;
         }
     }
 
@@ -97,7 +104,9 @@ class RepairTest {
                     0,
                     !kind.isPacked() && (kind == Kind.FREE_SETS || seed % 3 > 0),
                     (_, _) -> Optional.empty());
-            if (kind == Kind.WORDS) {
+            if (kind == Kind.SHORT_HISTORY) {
+                world.space = world.space.around(withShortHistory(world.space.real()));
+            } else if (kind == Kind.WORDS) {
                 world.space = world.space.beginningWith(WordEncodings.last());
             } else if (kind == Kind.ZONES) {
                 CheckOptions zones = new CheckOptions(false, CheckOptions.Method.ZONES, 0, Long.MAX_VALUE, false, 0);
@@ -116,7 +125,7 @@ class RepairTest {
         }
 
         private static Task taskOf(Kind kind, long seed) {
-            if (kind == Kind.HINTED) {
+            if (kind.hasHints()) {
                 return Task.of(Models.markedCounters());
             }
             Task line = LongStream.iterate(1_000 * seed, next -> next + 1)
@@ -138,6 +147,15 @@ class RepairTest {
                 }
                 return Arrays.stream(alone.states()).sum();
             }
+        }
+
+        /** Starts again with owners that keep their shards. */
+        void startWithoutMoves() {
+            attempt.cancel();
+            world.space = new SmallSpace(world.space.real(), 4, 0, false, (_, _) -> Optional.empty());
+            world.neverSurvey();
+            attempt = world.startCalmly(group, world.peers.subList(NODES - 2, NODES));
+            attempts++;
         }
 
         /** Returns false if the search has ended first. */
@@ -324,7 +342,7 @@ class RepairTest {
 
     /** With odd seeds the checkpoint's files turn out to be gone. A second loss follows while the first is repaired, or soon after. */
     @ParameterizedTest
-    @EnumSource(names = {"SETS", "FREE_SETS", "ZONES", "WORDS"})
+    @EnumSource(names = {"SETS", "FREE_SETS", "ZONES", "WORDS", "HINTED"})
     void lostShardsComeFromTheLastCheckpointIfThatCanBeRead(Kind kind) {
         Set<Coverage.Feature> reached = new HashSet<>();
         assertMostResume(seed -> {
@@ -355,11 +373,12 @@ class RepairTest {
                         Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT, Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE);
     }
 
-    @Test
-    void aRepairThatLoadsTooFewStatesIsNoticed() {
-        Search search = new Search(Kind.SETS, 0, Duration.ofSeconds(1));
-        search.world.space = new SmallSpace(
-                forgetful(StateSpace.class, search.world.space.real()), 1, 0, false, (_, _) -> Optional.empty());
+    @ParameterizedTest
+    @EnumSource(names = {"SETS", "HINTED", "SHORT_HISTORY"})
+    void aRepairThatLoadsTooFewStatesIsNoticed(Kind kind) {
+        Search search = new Search(kind, 0, Duration.ofSeconds(1));
+        search.world.space =
+                new SmallSpace(forgetful(search.world.space.real()), 1, 0, false, (_, _) -> Optional.empty());
         search.runToPart(0.6);
         search.runToNextCommit();
         search.lose();
@@ -373,22 +392,23 @@ class RepairTest {
         var _ = Defects.drain();
     }
 
-    /** Returns a space whose shards take nothing from a checkpoint in a repair, or such shards. */
-    private static <T> T forgetful(Class<T> type, T real) {
-        return Reflection.newProxy(type, (_, method, arguments) -> {
-            Object result = method.getName().equals("restoreLost") ? null : method.invoke(real, arguments);
-            return switch (result) {
-                case MemoryShards shards -> forgetful(MemoryShards.class, shards);
-                case StateSpace space -> forgetful(StateSpace.class, space);
-                case null, default -> result;
-            };
-        });
+    /** Returns a space whose shards take nothing from a checkpoint in a repair. */
+    private static StateSpace forgetful(StateSpace real) {
+        return AlteredShards.of(real, "restoreLost", (_, _) -> null);
+    }
+
+    private static StateSpace withShortHistory(StateSpace real) {
+        return AlteredShards.of(
+                real,
+                "canRefire",
+                (shards, arguments) ->
+                        arguments[0].equals(ShardRepair.NO_CHECKPOINT) && shards.canRefire(ShardRepair.NO_CHECKPOINT));
     }
 
     /** The survivors have gained states since the checkpoint, with odd seeds by a move too. Each further loss comes in mid-rollback, or before or after the next checkpoint. */
     @ParameterizedTest
-    @EnumSource(names = {"PACKED", "HINTED"})
-    void anUntimedSearchRollsItsSurvivorsBackAndLoadsOnlyTheOtherShards(Kind kind) {
+    @EnumSource(names = {"PACKED", "HINTED", "SHORT_HISTORY"})
+    void anUntimedSearchKeepsItsSurvivorsAndLoadsOnlyTheOtherShards(Kind kind) {
         List<Integer> loadedShards = new ArrayList<>();
         assertMostResume(seed -> {
             Search search = new Search(kind, seed, Duration.ofMillis(500));
@@ -404,10 +424,30 @@ class RepairTest {
                 search.restartAndGoOnWithout(search.group.get(search.world.random.nextInt(search.group.size())));
             }
             search.finish();
-            loadedShards.addAll(search.world.coverage.rolledBack.values());
-            return search.world.coverage.rolledBack.size() > 1;
+            Map<Long, Integer> loads = search.world.coverage.loaded;
+            loadedShards.addAll(loads.values());
+            return loads.size() > 1;
         });
         assertThat(loadedShards).anyMatch(shards -> shards > 0 && shards < ShardMap.SHARDS / 3);
+    }
+
+    /** No shard moves, so the survivors give up nothing, however many faults follow each other. */
+    @Test
+    void soundOwnersOfAnUntimedSearchKeepAllTheirStates() {
+        assertMostResume(seed -> {
+            Search search = new Search(Kind.HINTED, seed, Duration.ofMillis(500), MORE_COUNTERS);
+            search.startWithoutMoves();
+            search.runToPart(0.2);
+            search.runToNextCommit();
+            for (int fault = 0; fault < 4 && search.runFor(fault % 2 == 0 ? 4_000 : 500); fault++) {
+                search.restartAndGoOnWithout(search.group.get(search.world.random.nextInt(search.group.size())));
+                search.runUntil(() -> search.world.coverage.reseeded.contains(search.attempts));
+            }
+            search.finish();
+            assertThat(search.world.coverage.rolledBack).isEmpty();
+            assertThat(search.world.coverage.lostShards.values()).allMatch(shards -> shards < ShardMap.SHARDS / 2);
+            return search.world.coverage.loaded.size() > 1;
+        });
     }
 
     /** No checkpoint follows the one that is restored, so the move lies between that and the fault. */
@@ -440,10 +480,10 @@ class RepairTest {
 
     /** Each attempt has a random group, so nodes come back with the tables of any earlier one, and coordinators wake after their successors have saved. */
     @ParameterizedTest
-    @EnumSource(names = {"PACKED", "HINTED"})
-    void rollbacksAmongAllOtherFaultsKeepTheCountAndTheNewestCheckpoint(Kind kind) {
+    @EnumSource(names = {"PACKED", "HINTED", "SHORT_HISTORY", "SETS", "WORDS"})
+    void repairsAmongAllOtherFaultsKeepTheCountAndTheNewestCheckpoint(Kind kind) {
         assertMostResume(seed -> {
-            Search search = kind == Kind.HINTED && seed % 4 == 0
+            Search search = kind.hasHints() && seed % 4 == 0
                     ? new Search(kind, seed, Duration.ofMillis(100), MORE_COUNTERS)
                     : new Search(kind, seed, Duration.ofMillis(50 << (seed % 5)));
             SearchSimulation world = search.world;
@@ -476,8 +516,9 @@ class RepairTest {
         switch (search.world.random.nextInt(6)) {
             case 0 -> search.runToNextCommit();
             case 1 ->
-                search.runUntil(
-                        () -> search.world.coverage.rolledBack.containsKey(search.attempts) || searches.getAsBoolean());
+                search.runUntil(() -> search.world.coverage.rolledBack.containsKey(search.attempts)
+                        || search.world.coverage.lostShards.containsKey(search.attempts)
+                        || searches.getAsBoolean());
             case 2, 3 -> search.runUntil(searches);
             default -> {}
         }
@@ -538,10 +579,11 @@ class RepairTest {
     }
 
     /** Its checkpoints share the logs of the attempts before, which the deletion of garbage must spare. */
-    @Test
-    void aCheckpointThatWasSavedAfterRollbacksCanBeLoadedWhole() {
+    @ParameterizedTest
+    @EnumSource(names = {"HINTED", "SHORT_HISTORY"})
+    void aCheckpointThatWasSavedAfterRepairsCanBeLoadedWhole(Kind kind) {
         assertMostResume(seed -> {
-            Search search = new Search(Kind.HINTED, seed, Duration.ofMillis(200), MORE_COUNTERS);
+            Search search = new Search(kind, seed, Duration.ofMillis(200), MORE_COUNTERS);
             search.runToPart(0.1);
             for (int fault = 0; search.runToNextCommit() && fault <= CheckpointLog.KEPT; fault++) {
                 search.restartAndGoOnWithout(search.group.getLast());
@@ -554,15 +596,16 @@ class RepairTest {
             search.finish();
 
             assertThat(search.world.coverage.reached).doesNotContain(Coverage.Feature.LOST_A_FILE);
-            return search.world.coverage.rolledBack.size() > CheckpointLog.KEPT;
+            return search.world.coverage.loaded.size() > CheckpointLog.KEPT;
         });
     }
 
-    /** A survivor cannot tell which of its states are newer than the checkpoint, so all tables are given up. */
-    @Test
-    void aRollbackWithoutItsLogsEndsWithTheRightCount() {
+    /** A survivor that has to roll back cannot tell which of its states are newer than the checkpoint, so all tables are then given up. */
+    @ParameterizedTest
+    @EnumSource(names = {"HINTED", "SHORT_HISTORY"})
+    void aRepairWithoutItsLogsEndsWithTheRightCount(Kind kind) {
         assertMostResume(seed -> {
-            Search search = new Search(Kind.HINTED, seed, Duration.ofMillis(500));
+            Search search = new Search(kind, seed, Duration.ofMillis(500));
             search.runToPart(0.4);
             if (search.runToNextCommit() && search.runFor(500)) {
                 search.group.removeLast();
@@ -644,8 +687,10 @@ class RepairTest {
                 search.group.removeFirst();
                 search.goOn();
             }
-            // Packed states are loaded all together, and the checkpoint has more of them.
-            assertThat(search.finish() || kind.isPacked() || search.attempts == 1)
+            // A task this small may have had no other owner than the node that left.
+            assertThat(search.finish()
+                            || (kind == Kind.PACKED && search.world.coverage.survivors == 0)
+                            || search.attempts == 1)
                     .as("seed %d", seed)
                     .isTrue();
         }
@@ -692,7 +737,7 @@ class RepairTest {
         }
     }
 
-    /** A repair drops the owners' logs of states, so the next checkpoint must write them all. */
+    /** A repair without a checkpoint may drop an owner's log of states, so that the next checkpoint must write them all. */
     @Test
     void anUntimedSearchResumesFromACheckpointThatItSavedAfterARepair() {
         int restored = 0;
@@ -782,12 +827,9 @@ class RepairTest {
         });
     }
 
-    /** So a search stands still while faults come sooner than a repair ends. */
+    /** Otherwise a search would stand still while faults come sooner than a repair ends. */
     @ParameterizedTest
     @EnumSource(names = {"SETS", "PACKED"})
-    @KnownIssue(
-            because = "shards count as held only once the search has gone on",
-            failsWith = "the shards that are made again")
     void aFaultLateInARepairDoesNotUndoIt(Kind kind) {
         Search search = new Search(kind, 13);
         search.runToPart(0.5);

@@ -156,6 +156,22 @@ final class SearchSimulation {
                         catalog.open(attempt));
     }
 
+    /** Keeps the groups of further attempts from being balanced. */
+    void neverSurvey() {
+        limits = new SearchLimits(
+                limits.creditBytes(),
+                1 << 20,
+                limits.mostDirectOwners(),
+                limits.mostMachinesInRounds(),
+                limits.aloneNanos(),
+                Long.MAX_VALUE,
+                limits.settlingNanos(),
+                limits.gainlessNanos(),
+                limits.freeSwaps(),
+                limits.forwardPathNanos(),
+                limits.traceMillis());
+    }
+
     /** Has a node look after the checkpoint, in place of an attempt. */
     void keepCalmly(Peer keeper, List<Peer> spares) {
         attempt++;

@@ -216,8 +216,8 @@ record SmallSpace(
     }
 
     @Override
-    public boolean restoresSingleShards() {
-        return real.restoresSingleShards();
+    public boolean refiresFromTables() {
+        return real.refiresFromTables();
     }
 
     /** Most owners swap at every turn, and put all their letters into files. */

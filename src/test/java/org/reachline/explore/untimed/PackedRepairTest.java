@@ -1,6 +1,5 @@
 package org.reachline.explore.untimed;
 
-import static java.util.Collections.emptyIterator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.explore.forward.Owners.deliverAll;
 import static org.reachline.explore.forward.Owners.takeTurn;
@@ -11,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.forward.Owners;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.ShardRepair;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.model.task.Share;
@@ -112,14 +113,35 @@ class PackedRepairTest {
     }
 
     @Test
-    void anOwnerWithTooManyStatesToCopyHasNoHistory() {
+    void anOwnerWithTooManyStatesToCopyGetsNoBase() {
         try (PackedHistory history = new PackedHistory(new MemoryPool(1L << 40), () -> 0)) {
-            assertThat(history.begin(0, emptyIterator(), emptyIterator())).isTrue();
-            assertThat(history.begin(1L << 30, emptyIterator(), emptyIterator()))
-                    .isFalse();
-
-            assertThat(history.beginRepair(new BitSet())).isEmpty();
+            assertThat(history.hasRoomForBase(0)).isTrue();
+            assertThat(history.hasRoomForBase(1L << 30)).isFalse();
         }
+    }
+
+    /** The survivors keep all that they have found since. Some of that was found from lost states, which the checkpoint lacks. */
+    @Test
+    void everyCountIsExactIfLostShardsComeFromACheckpoint() {
+        int restored = 0;
+        for (long seed = 0; seed < 1_000; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            Group group = new Group(drawMap(random, LowBitsHash.function(random.nextInt(3, 10))), true);
+            for (int event = 0; event < 8; event++) {
+                group.takeTurns(random.nextInt(0, 5));
+                int owner = random.nextInt(OWNERS);
+                ShardMap next = group.dealing(owner, () -> random.nextInt(OWNERS));
+                switch (random.nextInt(8)) {
+                    case 0 -> group.move(next);
+                    case 1 -> group.lose(owner, next);
+                    case 2, 3, 4 -> group.save();
+                    default -> restored += group.loseAndRestore(owner, next) ? 1 : 0;
+                }
+            }
+
+            assertThat(group.finish()).as("seed %d", seed).isEqualTo(EXPECTED);
+        }
+        assertThat(restored).isGreaterThan(1_000);
     }
 
     @Test
@@ -147,6 +169,9 @@ class PackedRepairTest {
         private final MemoryPool memory = new MemoryPool(64 << 20);
         private final boolean withHistories;
         private ShardMap map;
+
+        /** The batches of the last checkpoint, as long as the owners contain it. */
+        private List<byte[]> checkpoint = List.of();
 
         Group(ShardMap map, boolean withHistories) {
             this.map = map;
@@ -187,23 +212,66 @@ class PackedRepairTest {
             deliverAll(owners);
         }
 
-        /** An empty owner takes the lost one's place. Returns the bytes that the survivors send before anything reaches them. */
+        void save() {
+            checkpoint = new ArrayList<>();
+            for (Shards owner : owners) {
+                ((MemoryShards) owner).noteCheckpoint();
+                owner.inPlaceOfLog().forEachRemaining(checkpoint::add);
+                owner.snapshot().forEachRemaining(checkpoint::add);
+            }
+        }
+
+        /** Returns whether the checkpoint could be used. */
+        boolean loseAndRestore(int victim, ShardMap next) {
+            if (checkpoint.isEmpty() || !all().allMatch(owner -> owner.canRefire(1))) {
+                lose(victim, next);
+                return false;
+            }
+            BitSet lost = replace(victim, next);
+            MemoryShards newcomer = (MemoryShards) owners.get(victim);
+            all().filter(owner -> owner != newcomer).forEach(owner -> owner.beginRestoring(1));
+            checkpoint.forEach(newcomer::restoreLost);
+            deliverAll(owners);
+            newcomer.noteCheckpoint();
+            all().forEach(owner -> owner.refire(1, lost, new BitSet()));
+            endRepair();
+            return true;
+        }
+
+        /** Returns the bytes that the survivors send before anything reaches them. */
         long lose(int victim, ShardMap next) {
-            BitSet lost = map.shardsOf(victim);
-            owners.set(victim, newOwner(victim)).close();
-            owners.forEach(owner -> ((MemoryShards) owner).resume());
-            move(next);
-            owners.forEach(owner -> ((MemoryShards) owner).beginRepair(lost));
+            BitSet lost = replace(victim, next);
+            checkpoint = List.of();
+            all().forEach(owner -> owner.refire(ShardRepair.NO_CHECKPOINT, new BitSet(), lost));
             List<Map.Entry<Integer, byte[]>> sent = new ArrayList<>();
             for (Shards owner : owners) {
                 while (owner.settle()) {}
                 owner.drain((receiver, batch) -> sent.add(Map.entry(receiver, batch)));
             }
             sent.forEach(batch -> owners.get(batch.getKey()).absorb(batch.getValue()));
+            endRepair();
+            return sent.stream().mapToLong(batch -> batch.getValue().length).sum();
+        }
+
+        /** An empty owner takes the lost one's place. Returns the lost shards. */
+        private BitSet replace(int victim, ShardMap next) {
+            BitSet lost = map.shardsOf(victim);
+            owners.set(victim, newOwner(victim)).close();
+            all().forEach(MemoryShards::resume);
+            move(next);
+            all().forEach(owner -> owner.beginRepair(lost));
+            return lost;
+        }
+
+        private void endRepair() {
             settle();
             owners.getFirst().addEntries();
             settle();
-            return sent.stream().mapToLong(batch -> batch.getValue().length).sum();
+            assertThat(all().mapToLong(MemoryShards::uncountedStates).sum()).isZero();
+        }
+
+        private Stream<MemoryShards> all() {
+            return owners.stream().map(MemoryShards.class::cast);
         }
 
         Share finish() {

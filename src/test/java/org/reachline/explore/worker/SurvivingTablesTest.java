@@ -67,9 +67,9 @@ class SurvivingTablesTest {
 
         for (int attempt = 2; attempt < 5; attempt++) {
             tables.noteSaved(new CheckpointId(attempt, 1));
-            tables.refire(committed);
+            tables.refire(committed, new BitSet(), new BitSet());
         }
-        tables.refire(committed);
+        tables.refire(committed, new BitSet(), new BitSet());
 
         assertThat(checkpointsBack).containsExactly(2, 2, 2, 1);
     }

@@ -1,0 +1,71 @@
+package org.reachline.explore.coordinator;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.ReaderPatience;
+import org.reachline.explore.shard.StateSpace;
+
+/**
+ * Chooses where the lost shards of a search come from: from the newest checkpoint as far as that can be read at once, and else from nothing.
+ * Holders are waited for only if the survivors cannot do without them.
+ *
+ * @param patience for those holders
+ */
+record RepairChoice(StateSpace space, Muster muster, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
+    /** To load a whole checkpoint takes as long as to make about a quarter of its states again. */
+    private static final double WORTH_GOING_BACK = 4.0 / 3;
+
+    /**
+     * A large group finds so small a part of its packed states again within a few seconds. It then keeps its whole history, with which it needs
+     * no checkpoint at a later loss either, however many copies that takes.
+     */
+    private static final double LARGEST_PART_NOT_LOADED = 1.0 / 24;
+
+    /** Returns the best use of the survivors, or nothing if the search should rather do without their tables. */
+    Optional<RepairPlan> choose() {
+        ReaderPatience none = new ReaderPatience(0, List.of(), patience.absentMillis());
+        Optional<SurvivingOwners> all = muster.survivorsFor(null);
+        Optional<RepairPlan> fromNothing = all.filter(survivors -> survivors.areIntact() || survivors.recallStart())
+                .map(survivors -> new RepairPlan(survivors, Optional.empty(), false, new BitSet(), none, false));
+        return fromNothing
+                .filter(plan -> needsNoLoad(plan.survivors()) && !isWellBehind(plan.survivors(), none))
+                .or(() -> fromCheckpoint(none, fromNothing.isEmpty()))
+                .or(() -> fromNothing.filter(plan -> !isWellBehind(plan.survivors(), none)))
+                .or(() -> fromNothing.isEmpty() ? fromCheckpoint(patience, true) : Optional.empty());
+    }
+
+    private boolean needsNoLoad(SurvivingOwners survivors) {
+        return !space.refiresFromTables() && survivors.lostPart() <= LARGEST_PART_NOT_LOADED;
+    }
+
+    private Optional<RepairPlan> fromCheckpoint(ReaderPatience waiting, boolean needed) {
+        if (newest.isEmpty()) {
+            return Optional.empty();
+        }
+        CheckpointId id = newest.orElseThrow().pointer().id();
+        Optional<RepairPlan> onward = muster.survivorsFor(id)
+                .flatMap(survivors -> survivors
+                        .lackOf(id)
+                        .map(lack -> new RepairPlan(survivors, newest, false, lack, waiting, needed)));
+        if (space.refiresFromTables()) {
+            return onward.flatMap(plan -> plan.without(plan.unreachableFiles()));
+        }
+        return onward.filter(plan -> plan.survivors().recall(id) && plan.isAtHand())
+                .or(() -> muster.survivorsAt(id)
+                        .map(survivors -> new RepairPlan(survivors, newest, true, new BitSet(), waiting, true))
+                        .filter(RepairPlan::isAtHand));
+    }
+
+    /** A search that has started again under another encoding is ahead of its earlier checkpoints, whatever they hold. */
+    private boolean isWellBehind(SurvivingOwners survivors, ReaderPatience waiting) {
+        Manifest kept = survivors.asCheckpoint();
+        return newest.map(Checkpoints.Saved::manifest)
+                .filter(saved -> saved.states() > WORTH_GOING_BACK * kept.states()
+                        && (Arrays.equals(saved.encoding(), kept.encoding()) || saved.busyNanos() > kept.busyNanos())
+                        && saved.files().stream().allMatch(waiting::mayReach))
+                .isPresent();
+    }
+}

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.shard.StateSpace;
 
@@ -27,36 +26,47 @@ record RepairChoice(StateSpace space, Muster muster, Optional<Checkpoints.Saved>
     /** Returns the best use of the survivors, or nothing if the search should rather do without their tables. */
     Optional<RepairPlan> choose() {
         ReaderPatience none = new ReaderPatience(0, List.of(), patience.absentMillis());
-        Optional<SurvivingOwners> all = muster.survivorsFor(null);
-        Optional<RepairPlan> fromNothing = all.filter(survivors -> survivors.areIntact() || survivors.recallStart())
+        Optional<RepairPlan> possible = muster.survivorsFor(null)
+                .filter(survivors -> survivors.areIntact() || survivors.recallStart())
                 .map(survivors -> new RepairPlan(survivors, Optional.empty(), false, new BitSet(), none, false));
+        Optional<RepairPlan> fromNothing = possible.filter(plan -> !isWellBehind(plan.survivors(), none));
         return fromNothing
-                .filter(plan -> needsNoLoad(plan.survivors()) && !isWellBehind(plan.survivors(), none))
-                .or(() -> fromCheckpoint(none, fromNothing.isEmpty()))
-                .or(() -> fromNothing.filter(plan -> !isWellBehind(plan.survivors(), none)))
-                .or(() -> fromNothing.isEmpty() ? fromCheckpoint(patience, true) : Optional.empty());
+                .filter(plan -> needsNoLoad(plan.survivors()))
+                .or(() -> onward(none, possible.isEmpty()))
+                .or(() -> fromNothing)
+                .or(() -> rollback(none))
+                .or(() -> onward(patience, true).filter(_ -> possible.isEmpty()))
+                .or(() -> rollback(patience).filter(_ -> possible.isEmpty()));
     }
 
     private boolean needsNoLoad(SurvivingOwners survivors) {
-        return !space.refiresFromTables() && survivors.lostPart() <= LARGEST_PART_NOT_LOADED;
+        return !space.refiresFromTables()
+                && (survivors.areIntact()
+                        || (survivors.lostPart() > 0 && survivors.lostPart() <= LARGEST_PART_NOT_LOADED));
     }
 
-    private Optional<RepairPlan> fromCheckpoint(ReaderPatience waiting, boolean needed) {
-        if (newest.isEmpty()) {
-            return Optional.empty();
-        }
-        CheckpointId id = newest.orElseThrow().pointer().id();
-        Optional<RepairPlan> onward = muster.survivorsFor(id)
-                .flatMap(survivors -> survivors
-                        .lackOf(id)
-                        .map(lack -> new RepairPlan(survivors, newest, false, lack, waiting, needed)));
-        if (space.refiresFromTables()) {
-            return onward.flatMap(plan -> plan.without(plan.unreachableFiles()));
-        }
-        return onward.filter(plan -> plan.survivors().recall(id) && plan.isAtHand())
-                .or(() -> muster.survivorsAt(id)
-                        .map(survivors -> new RepairPlan(survivors, newest, true, new BitSet(), waiting, true))
-                        .filter(RepairPlan::isAtHand));
+    /** Returns the plan in which the survivors keep all their states, and the lost shards are loaded. */
+    private Optional<RepairPlan> onward(ReaderPatience waiting, boolean needed) {
+        return newest.map(saved -> saved.pointer().id())
+                .flatMap(id -> muster.survivorsFor(id)
+                        .filter(survivors -> space.refiresFromTables() || survivors.recall(id))
+                        .flatMap(survivors -> survivors
+                                .lackOf(id)
+                                .map(lack -> new RepairPlan(survivors, newest, false, lack, waiting, needed)))
+                        .flatMap(plan -> space.refiresFromTables()
+                                ? plan.without(space, plan.unreachableFiles(space))
+                                : Optional.of(plan).filter(this::isAtHand)));
+    }
+
+    private Optional<RepairPlan> rollback(ReaderPatience waiting) {
+        return newest.filter(_ -> !space.refiresFromTables())
+                .flatMap(saved -> muster.survivorsAt(saved.pointer().id()))
+                .map(survivors -> new RepairPlan(survivors, newest, true, new BitSet(), waiting, true))
+                .filter(this::isAtHand);
+    }
+
+    private boolean isAtHand(RepairPlan plan) {
+        return plan.unreachableFiles(space).isEmpty();
     }
 
     /** A search that has started again under another encoding is ahead of its earlier checkpoints, whatever they hold. */

@@ -8,9 +8,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.reachline.explore.message.CheckpointId;
-import org.reachline.explore.message.FileRange;
+import org.reachline.explore.message.LoadProgress;
 import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StoredFile;
@@ -49,68 +49,55 @@ record RepairPlan(
         return shards;
     }
 
-    /** Returns the files of the checkpoint that have to be read. Shards with a log also need every snapshot, for the counts. */
-    List<StoredFile> files(StateSpace space) {
-        return filesWith(!space.refiresFromTables());
+    /** Returns the shards that are to be emptied: the lost ones, and those whose load cannot go on. */
+    BitSet emptied() {
+        BitSet shards = survivors.lostOrBehind();
+        shards.and(unsaved);
+        shards.or(survivors.lost());
+        return shards;
     }
 
-    private List<StoredFile> filesWith(boolean allSnapshots) {
-        BitSet wanted = survivors.lost();
-        wanted.andNot(unsaved);
-        return ranges().filter(range -> (allSnapshots
-                                && CheckpointId.attemptOfLog(range.prefix()).isEmpty())
-                        || shardsOf(range).intersects(wanted))
-                .flatMap(FileRange::files)
+    /** Returns the loads from the checkpoint that are yet to end. */
+    List<LoadProgress> loads() {
+        return survivors.loads().stream()
+                .map(load -> load.outside(unsaved))
+                .filter(load -> load.hasShards() && !load.hasEnded())
                 .toList();
     }
 
-    /** Whether shards with a log could read all that they need. */
-    boolean isAtHand() {
-        return filesWith(true).stream().allMatch(patience::mayReach);
+    /** It has a checkpoint. */
+    SavedFiles files(StateSpace space) {
+        Manifest saved = checkpoint.orElseThrow().manifest();
+        return new SavedFiles(space, saved, numbersShardsAlike(saved));
     }
 
-    /** Returns the names of those of the lost shards' files whose holders are all away. */
-    List<String> unreachableFiles() {
-        return filesWith(false).stream()
+    /** Returns the names of the files that it has to read, and whose holders are all away. */
+    Set<String> unreachableFiles(StateSpace space) {
+        SavedFiles files = files(space);
+        return Stream.concat(loads().stream().flatMap(load -> files.leftFor(load).stream()), files.readLast().stream())
+                .map(SavedFiles.Entry::file)
                 .filter(file -> !patience.mayReach(file))
                 .map(StoredFile::name)
-                .toList();
+                .collect(Collectors.toSet());
     }
 
-    /**
-     * Returns the plan that leaves empty the lost shards of some files, unless the checkpoint is then of no use. A file is read for all its lost
-     * shards, or for none.
-     */
-    Optional<RepairPlan> without(List<String> files) {
-        Set<String> names = Set.copyOf(files);
-        BitSet lost = survivors.lost();
+    /** Returns the plan that leaves empty the shards which need some files, unless the checkpoint is then of no use. */
+    Optional<RepairPlan> without(StateSpace space, Set<String> names) {
+        SavedFiles files = files(space);
         BitSet empty = (BitSet) unsaved.clone();
-        ranges().forEach(range -> {
-            BitSet shards = shardsOf(range);
-            shards.and(lost);
-            if (shards.intersects(unsaved)
-                    || range.files().map(StoredFile::name).anyMatch(names::contains)) {
-                empty.or(shards);
-            }
-        });
+        loads().forEach(load -> files.leftFor(load).stream()
+                .filter(entry -> names.contains(entry.file().name()))
+                .forEach(entry ->
+                        empty.or(BitSet.valueOf(load.within(entry.shards()).shards()))));
         RepairPlan partial = new RepairPlan(survivors, checkpoint, false, empty, patience, false);
         boolean useful = empty.isEmpty()
                 || (numbersShardsAlike(checkpoint.orElseThrow().manifest())
-                        && (!partial.restored().isEmpty() || !empty.intersects(lost)));
+                        && (!partial.restored().isEmpty() || !empty.intersects(survivors.lostOrBehind())));
         return Optional.of(partial).filter(_ -> useful);
     }
 
     RepairPlan fromNothing() {
         return new RepairPlan(survivors, Optional.empty(), false, new BitSet(), patience, false);
-    }
-
-    private Stream<FileRange> ranges() {
-        return checkpoint.stream().flatMap(saved -> saved.manifest().ranges().stream());
-    }
-
-    private BitSet shardsOf(FileRange range) {
-        Manifest saved = checkpoint.orElseThrow().manifest();
-        return numbersShardsAlike(saved) ? saved.index().shardsOf(range) : ShardMap.allShards();
     }
 
     /** Whether a checkpoint's numbers of shards mean what those of the survivors do. If not, any of its files may have lost states. */

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.LoadProgress;
 import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
@@ -21,6 +22,7 @@ import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.part.GraphManifest;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes a group of workers from one checkpoint to the counts. Used by the coordinator's thread.
@@ -96,6 +98,9 @@ final class SearchController {
     }
 
     void start(Manifest from, ReaderPatience patience) {
+        if (!from.ranges().isEmpty()) {
+            parts.ledger().noteContained(basis());
+        }
         parts.waves().send(parts.roster().ready(), parts.withPast(balancer.current()), _ -> {
             if (parts.kept().graph().isPresent()) {
                 load(parts.kept().graph().orElseThrow());
@@ -112,6 +117,7 @@ final class SearchController {
     void repair(RepairPlan plan) {
         phase = Progress.Phase.RESTORING;
         Consumer<SearchRepair> goOn = repair -> {
+            saves.saveNoFewerThan(repair.statesStillSaved());
             if (plan.rollsBack()) {
                 saves.spacing.recordRolledBack(session.nanoTime());
             } else if (session.space().refiresFromTables()) {
@@ -146,20 +152,27 @@ final class SearchController {
     }
 
     private void restore(Manifest from, ReaderPatience patience) {
-        FileDealer.load(from.files(), balancer.current().owners(), patience, true, parts.waves(), poller, status -> {
+        List<SearchParty> owners = balancer.current().owners();
+        CheckpointId restored = basis();
+        long sinceNanos = session.nanoTime();
+        boolean outlastsFaults = !parts.spill().spilling() && !session.isAlone(owners);
+        Consumer<WaveReport> goOn = status -> {
             checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
+            LoggerFactory.getLogger(SearchController.class)
+                    .debug("loaded {} states in {} ms", from.states(), (session.nanoTime() - sinceNanos) / 1_000_000);
             saves.spacing.recordRestored(session.nanoTime());
-            resume();
-        });
+            balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
+            parts.waves().send(owners, new WaveOrder.Match(restored), _ -> search());
+        };
+        new CheckpointLoad(parts, poller, owners, patience, true, outlastsFaults ? restored : null)
+                .start(
+                        new SavedFiles(session.space(), from, false),
+                        List.of(LoadProgress.of(ShardMap.allShards(), 0)),
+                        goOn);
     }
 
-    /** The tables hold just the checkpoint that the search stands on. */
-    private void resume() {
-        CheckpointId restored =
-                parts.checkpoints().basis().orElseThrow().pointer().id();
-        parts.ledger().noteContained(restored);
-        balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
-        parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _ -> search());
+    private CheckpointId basis() {
+        return parts.checkpoints().basis().orElseThrow().pointer().id();
     }
 
     private void search() {

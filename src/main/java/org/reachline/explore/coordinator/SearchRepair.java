@@ -3,15 +3,18 @@ package org.reachline.explore.coordinator;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.LoadProgress;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.SearchPast;
@@ -27,8 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>They deliver what was on its way between them.
- *   <li>The lost shards get owners, and what they held in the plan's checkpoint. Those of a file that cannot be read are emptied again. From then
- *       on they outlast a further fault.
+ *   <li>The lost shards get owners, and what they held in the plan's checkpoint. Those of a file that cannot be read are emptied again. A further fault leaves
+ *       them as far as they are loaded.
  *   <li>Every owner sends again the successors that lie in those shards.
  *   <li>The entries are added again, and the totals checked.
  * </ol>
@@ -49,6 +52,7 @@ final class SearchRepair {
 
     private RepairPlan plan;
     private WaveOrder.Assign assignment;
+    private boolean missedFiles;
     private long preparedNanos;
     private long loadedNanos;
 
@@ -72,7 +76,7 @@ final class SearchRepair {
         // The states that met these goals will not be expanded again.
         plan.checkpoint().ifPresent(saved -> saved.manifest().sightings().forEach(parts.ledger()::add));
         SurvivingOwners survivors = plan.survivors();
-        Runnable deal = () -> empty(survivors.lost(), this::load);
+        Runnable deal = () -> empty(plan.emptied(), this::load);
         survivors.flush().ifPresentOrElse(flush -> settleAfter(survivors.workers(), flush, _ -> deal.run()), deal);
     }
 
@@ -84,6 +88,21 @@ final class SearchRepair {
     /** Returns for how long it had run when the lost shards were loaded. */
     long loadNanos() {
         return loadedNanos;
+    }
+
+    /** Returns the states of the newest checkpoint, unless that is known to lack files, or to count them in another way. */
+    long statesStillSaved() {
+        byte[] encoding = plan.survivors().asCheckpoint().encoding();
+        boolean comparable = !missedFiles
+                && plan.unsaved().isEmpty()
+                && !session.space().under(encoding).countsZones()
+                && parts.checkpoints().basis().map(Checkpoints.Saved::manifest).stream()
+                        .allMatch(saved -> Arrays.equals(saved.encoding(), encoding)
+                                && saved.files().stream().allMatch(plan.patience()::mayReach));
+        return parts.checkpoints().committed().stream()
+                .limit(comparable ? 1 : 0)
+                .mapToLong(Pointer::states)
+                .sum();
     }
 
     long nanos() {
@@ -131,14 +150,8 @@ final class SearchRepair {
         } else if (plan.checkpoint().isEmpty()) {
             refire();
         } else {
-            FileDealer.load(
-                    plan.files(session.space()),
-                    assignment.owners(),
-                    plan.patience(),
-                    plan.needsFiles(),
-                    parts.waves(),
-                    poller,
-                    this::afterLoad);
+            new CheckpointLoad(parts, poller, assignment.owners(), plan.patience(), plan.needsFiles(), source())
+                    .start(plan.files(session.space()), plan.loads(), this::afterLoad);
         }
     }
 
@@ -159,24 +172,31 @@ final class SearchRepair {
     }
 
     private void doWithout(List<String> unread) {
+        missedFiles = true;
         BitSet begun = plan.survivors().lostOrBehind();
-        Optional<RepairPlan> partial = session.space().refiresFromTables() ? plan.without(unread) : Optional.empty();
+        Optional<RepairPlan> partial = session.space().refiresFromTables()
+                ? plan.without(session.space(), Set.copyOf(unread))
+                : Optional.empty();
         assignment = new WaveOrder.Assign(assignment.epoch() + 1, assignment.owners(), assignment.map());
         plan = partial.orElseGet(plan::fromNothing);
         BitSet loaded = plan.restored();
         begun.andNot(loaded);
         if (partial.isPresent()) {
-            send(new WaveOrder.Loaded(loaded.toLongArray(), source()), () -> empty(begun, this::refire));
+            send(completed(loaded), () -> empty(begun, this::refire));
         } else {
             empty(begun, this::refire);
         }
+    }
+
+    private WaveOrder completed(BitSet shards) {
+        return new WaveOrder.Loaded(source(), List.of(LoadProgress.of(shards, LoadProgress.COMPLETE)));
     }
 
     /** No owner sends anything until all know that the load has ended. So a shard that is loaded again has nothing later. */
     private void refire() {
         loadedNanos = nanos();
         BitSet empty = plan.survivors().lostOrBehind();
-        WaveOrder loaded = new WaveOrder.Loaded(empty.toLongArray(), source());
+        WaveOrder loaded = completed(empty);
         empty.andNot(plan.restored());
         WaveOrder refire =
                 new WaveOrder.Refire(source(), plan.restored().toLongArray(), empty.toLongArray(), isIntact());

@@ -25,6 +25,7 @@ final class SearchSaves {
     /** Goes on with the search. */
     private final Runnable search;
 
+    private long leastStates;
     private boolean savedAtEnd;
     private boolean saveWanted;
     private boolean savedAsWanted;
@@ -46,7 +47,22 @@ final class SearchSaves {
         return savedAsWanted && !parts.checkpoints().busy();
     }
 
+    /** Saves no checkpoint with fewer states than these, which an earlier one still has. */
+    void saveNoFewerThan(long states) {
+        leastStates = states;
+    }
+
+    private boolean isBehindSaved() {
+        return parts.ledger().foundWeight() < leastStates;
+    }
+
     boolean checkpointDue() {
+        if (isBehindSaved()) {
+            if (parts.handle().suspending()) {
+                throw new InterruptedAttemptException("suspended");
+            }
+            return false;
+        }
         List<SearchParty> owners = balancer.current().owners();
         boolean alone = session.isAlone(owners);
         boolean spread = SearchParty.nodesOf(owners).size() > 1;
@@ -147,6 +163,6 @@ final class SearchSaves {
     }
 
     boolean savesBeforeMove() {
-        return spacing.isDueBeforeMove();
+        return spacing.isDueBeforeMove() && !isBehindSaved();
     }
 }

@@ -250,6 +250,10 @@ final class SearchTotals {
         contained.clear();
     }
 
+    boolean anyUnread() {
+        return !unread.isEmpty();
+    }
+
     /** Returns the files that a repair could not read since the last call. */
     List<String> takeUnread() {
         List<String> taken = List.copyOf(unread);

@@ -11,9 +11,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.KeptShards;
+import org.reachline.explore.message.LoadProgress;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.SearchPast;
 import org.reachline.explore.message.WaveOrder;
@@ -24,7 +26,7 @@ import org.reachline.explore.shard.ShardMap;
  * The workers whose tables from an earlier attempt fit together, and the shards that none of them holds. It needs nothing but their own
  * reports, so the earlier coordinator may be among the lost. Immutable.
  *
- * <p>A shard that was being moved or loaded counts as lost. So do those of a worker that cannot send again all that the others lack.
+ * <p>A shard that was being moved counts as lost. So do those of a worker that cannot send again all that the others lack.
  */
 final class SurvivingOwners {
     private final List<KeptShards> tables;
@@ -181,13 +183,22 @@ final class SurvivingOwners {
         return lost;
     }
 
-    /** Returns the lost shards, and those that a repair has loaded but not brought up to date. */
+    /** Returns how far the shards are loaded that are lost, or that a repair has not brought up to date. The furthest come first. */
+    List<LoadProgress> loads() {
+        Map<Integer, BitSet> byFiles = new TreeMap<>(Comparator.reverseOrder());
+        byFiles.put(0, lost());
+        tables.stream()
+                .filter(_ -> !searched)
+                .flatMap(one -> one.behind().loads().stream())
+                .forEach(load ->
+                        byFiles.computeIfAbsent(load.files(), _ -> new BitSet()).or(BitSet.valueOf(load.shards())));
+        return byFiles.entrySet().stream()
+                .map(entry -> LoadProgress.of(entry.getValue(), entry.getKey()))
+                .toList();
+    }
+
     BitSet lostOrBehind() {
-        BitSet shards = lost();
-        if (!searched) {
-            tables.forEach(one -> shards.or(BitSet.valueOf(one.behind().shards())));
-        }
-        return shards;
+        return LoadProgress.shardsOf(loads());
     }
 
     /** Returns the checkpoints of which their shards hold at least all states, the oldest first. */

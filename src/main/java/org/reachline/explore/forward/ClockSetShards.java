@@ -233,9 +233,9 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public void restoreLost(byte[] batch) {
+    public void restoreLost(BitSet shards, byte[] batch) {
         collectIfDue();
-        repair.restore(batch);
+        repair.restore(shards, batch);
     }
 
     @Override
@@ -275,7 +275,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public boolean expand() {
-        router.endRepair();
+        repair.end();
         searchedIn = owned;
         // By now all the markings that were moved or restored have arrived.
         seeds.takeUnsown().forEach(this::sow);

@@ -18,7 +18,7 @@ final class SetRepair {
     private final Expander expander;
     private final Router router;
 
-    /** The shards that are being restored, and then all that have been. */
+    /** The shards that the latest repair has restored. */
     private BitSet lost = new BitSet();
 
     private final Deque<SetRefiring> refirings = new ArrayDeque<>();
@@ -33,19 +33,21 @@ final class SetRepair {
     }
 
     void begin(BitSet lostShards) {
-        lost = lostShards;
+
         router.log.beginRepair();
+        store.expectRestoredAgain(true);
         // The sums of a group may have arrived without its markings.
-        lost.stream().map(ShardFunction::groupOf).distinct().forEach(expander.counting::forget);
+        lostShards.stream().map(ShardFunction::groupOf).distinct().forEach(expander.counting::forget);
     }
 
-    /** Takes the states of the lost shards from a batch of a checkpoint. */
-    void restore(byte[] batch) {
-        router.onlyFor(lost, () -> router.absorb(batch));
+    /** Takes the states of some shards from a batch of a checkpoint. */
+    void restore(BitSet shards, byte[] batch) {
+        router.onlyFor(shards, () -> router.absorb(batch));
     }
 
     void refire(int checkpointsBack, BitSet restored, BitSet empty) {
         lost = restored;
+
         // What led from an earlier checkpoint to the shards that it has just loaded was sent by another owner.
         router.log.returnTo(checkpointsBack);
         store.changes.returnTo(checkpointsBack);
@@ -73,6 +75,12 @@ final class SetRepair {
             refirings.remove();
         }
         return work;
+    }
+
+    /** States are about to be expanded. */
+    void end() {
+        store.expectRestoredAgain(false);
+        router.endRepair();
     }
 
     boolean isDone() {

@@ -58,9 +58,6 @@ final class WordShards implements MemoryShards {
     private boolean hasWords = true;
     private long untakenWork;
 
-    /** The shards of the latest repair. */
-    private BitSet lost = new BitSet();
-
     private WordExpander.@Nullable Refiring refiring;
 
     /** Closing it closes the account. */
@@ -156,13 +153,11 @@ final class WordShards implements MemoryShards {
     }
 
     @Override
-    public void beginRepair(BitSet lostShards) {
-        lost = lostShards;
-    }
+    public void beginRepair(BitSet lostShards) {}
 
     @Override
-    public void restoreLost(byte[] batch) {
-        post.absorbOnly(lost, batch);
+    public void restoreLost(BitSet shards, byte[] batch) {
+        post.absorbOnly(shards, batch);
     }
 
     @Override

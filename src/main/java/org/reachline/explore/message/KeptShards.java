@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param index its index among the owners of that epoch
  * @param searched whether it knows that all owners had their shards of that epoch
  * @param owned the shards that it owned in that epoch, as {@link BitSet#toLongArray()} gives them
- * @param whole those of them that it already had when the epoch began, under the same function, or has loaded since
- * @param states how many it can go on with. Those of an unfinished move or load are left out.
+ * @param whole those of them that it already had when the epoch began, under the same function, or has been given by a repair since
+ * @param states how many it can go on with. Those of an unfinished move are left out.
  * @param busyNanos how long it has worked in that epoch
  */
 public record KeptShards(
@@ -35,9 +35,9 @@ public record KeptShards(
         long pendingWork,
         long busyNanos,
         Recall recall) {
-    /** The whole shards that a repair has loaded from a checkpoint, or left empty, and that may still lack later successors. */
-    public record Behind(long[] shards, @Nullable CheckpointId checkpoint) {
-        public static final Behind NONE = new Behind(new long[0], null);
+    /** The whole shards that a repair has begun to load from a checkpoint, or has left empty. They may still lack later successors. */
+    public record Behind(List<LoadProgress> loads, @Nullable CheckpointId checkpoint) {
+        public static final Behind NONE = new Behind(List.of(), null);
     }
 
     /**
@@ -62,8 +62,8 @@ public record KeptShards(
             return this;
         }
         BitSet left = BitSet.valueOf(whole);
-        left.andNot(BitSet.valueOf(behind.shards()));
-        return holding(searched, owned, left.toLongArray());
+        left.andNot(LoadProgress.shardsOf(behind.loads()));
+        return holding(searched, owned, left.toLongArray(), Behind.NONE);
     }
 
     /** Returns what it would hold after a rollback, if it can make that. The states, the work and the times stay the present ones. */
@@ -71,10 +71,16 @@ public record KeptShards(
         return recall.fallbacks().stream()
                 .filter(fallback -> fallback.checkpoint().equals(checkpoint))
                 .findAny()
-                .map(fallback -> holding(false, fallback.shards(), fallback.shards()));
+                .map(fallback -> holding(
+                        false,
+                        fallback.shards(),
+                        fallback.shards(),
+                        new Behind(
+                                List.of(new LoadProgress(fallback.shards(), LoadProgress.BUT_FOR_PENDING)),
+                                checkpoint)));
     }
 
-    private KeptShards holding(boolean hasSearched, long[] ownedShards, long[] wholeShards) {
+    private KeptShards holding(boolean hasSearched, long[] ownedShards, long[] wholeShards, Behind loading) {
         return new KeptShards(
                 worker,
                 past,
@@ -85,7 +91,7 @@ public record KeptShards(
                 hasSearched,
                 ownedShards,
                 wholeShards,
-                Behind.NONE,
+                loading,
                 batches,
                 states,
                 pendingWork,

@@ -53,11 +53,11 @@ public sealed interface WaveOrder {
             Assign assignment, long[] lost, @Nullable CheckpointId checkpoint, boolean rollsBack, boolean keepsLogs)
             implements WaveOrder {}
 
-    /** At a consistent cut after that: says that some shards hold all that they will get from a checkpoint, if there is one. */
-    record Loaded(long[] shards, @Nullable CheckpointId checkpoint) implements WaveOrder {}
+    /** At a consistent cut: says how far some shards are loaded from a checkpoint, if there is one. Their owners keep them after a fault. */
+    record Loaded(@Nullable CheckpointId checkpoint, List<LoadProgress> loads) implements WaveOrder {}
 
     /**
-     * Once all have heard that, makes each owner send the successors in some shards again.
+     * Once all have heard that the loads have ended, makes each owner send the successors in some shards again.
      *
      * @param restored those that were loaded from the checkpoint
      * @param empty the others
@@ -72,9 +72,10 @@ public sealed interface WaveOrder {
     /**
      * Makes each of some workers read a file of a checkpoint, and pass on what it does not own.
      *
+     * @param shards those whose states are wanted in a repair
      * @param needed whether a file that cannot be read is {@link Note.Lost}, or only {@link Note.Unread}
      */
-    record Load(List<Reading> readings, ReaderPatience patience, boolean needed) implements WaveOrder {}
+    record Load(List<Reading> readings, long[] shards, ReaderPatience patience, boolean needed) implements WaveOrder {}
 
     /** Makes each owner read its share of a kept graph's parts, and pass on what it does not own. */
     record LoadParts(GraphManifest graph) implements WaveOrder {}

@@ -32,7 +32,7 @@ public interface ShardRepair {
     }
 
     /**
-     * Follows {@link #resume}, and an {@link ShardExchange#assign} under which no owner holds a state of these shards. Nothing is outgoing or in
+     * Follows {@link #resume}, and an {@link ShardExchange#assign} under which these shards hold nothing, or a part of a checkpoint. Nothing is outgoing or in
      * flight. The repair lasts until the next {@link ShardExchange#expand}.
      */
     void beginRepair(BitSet lost);
@@ -41,17 +41,17 @@ public interface ShardRepair {
     default void beginRestoring(int checkpointsBack) {}
 
     /**
-     * Takes from a batch of a checkpoint just the states of the lost shards, before any owner refires. All other shards must hold at least what they
-     * held in that checkpoint. In a rollback it also takes all pending states.
+     * Takes from a batch of a checkpoint just the states of some lost shards, before any owner refires. All other shards must hold at least what they
+     * held in that checkpoint. Visited states may come twice.
      */
-    void restoreLost(byte[] batch);
+    void restoreLost(BitSet shards, byte[] batch);
 
     /**
      * Drops all pending states, the counts, and the states that are yet to be taken for the log. Nothing is outgoing. The next map is then assigned,
      * the later part of the {@linkplain ShardSnapshots#takeLogged log} {@linkplain #forget forgotten}, and the checkpoint {@linkplain #restoreLost
      * loaded}.
      */
-    default void beginRollback(ShardMap next, BitSet lost) {
+    default void beginRollback(ShardMap next) {
         throw new UnsupportedOperationException("these shards keep no log");
     }
 

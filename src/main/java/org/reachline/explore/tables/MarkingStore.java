@@ -52,6 +52,7 @@ public final class MarkingStore implements ClockSets.DividedRoots {
     private final KeySearches searches;
     private final StateCounts counts;
     private long size;
+    private boolean restoresAgain;
 
     // These are by the position of a marking among those that are handled together.
     private final int[] slots = new int[Prefetch.AT_ONCE];
@@ -169,6 +170,11 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         });
     }
 
+    /** Says whether it may be given markings that it has restored before, as when a load goes on after a fault. It passes over those. */
+    public void expectRestoredAgain(boolean expected) {
+        restoresAgain = expected;
+    }
+
     /** Adds a marking that this owner lacks, with its visited set. */
     public void restore(int[] markings, int at, int group, int visited) {
         long hash = codec.hash(markings, at);
@@ -197,7 +203,10 @@ public final class MarkingStore implements ClockSets.DividedRoots {
     }
 
     private void restore(KeyTable table, int slot, int[] markings, int at, int group, int visited) {
-        checkState(table.value(slot) == EMPTY, "a marking was restored twice, or after its successors");
+        if (table.value(slot) != EMPTY) {
+            checkState(restoresAgain, "a marking was restored twice, or after its successors");
+            return;
+        }
         table.add(slot, markings, at, visited);
         size++;
         count(markings, at, group, sets.store().weight(visited));

@@ -32,8 +32,8 @@ final class PackedHistory implements AutoCloseable {
     /** A base takes at most one part in so many of the memory that is still free. */
     private static final int ROOM_PER_BASE_BYTE = 32;
 
-    /** So does the mail of all owners on a node. */
-    private static final int ROOM_PER_MAIL_BYTE = 4;
+    /** The tables may grow by one part in so many at once. The mail takes at most half of what would then be free. */
+    private static final int TABLE_BYTES_PER_GROWTH = 3;
 
     /** About what a batch takes on the heap besides its content. */
     private static final long BYTES_PER_BATCH = 48;
@@ -167,8 +167,9 @@ final class PackedHistory implements AutoCloseable {
     }
 
     private long mostMailBytes() {
-        double part = Math.min(1, (double) tableBytes.getAsLong() / pool.usedBytes());
-        return (long) (part * memory.roomBytes() / ROOM_PER_MAIL_BYTE);
+        long tables = tableBytes.getAsLong();
+        double part = Math.min(1, (double) tables / pool.usedBytes());
+        return (long) (part * memory.roomBytes() - (double) tables / TABLE_BYTES_PER_GROWTH) / 2;
     }
 
     /** Returns what the owner had itself expanded at one of the last checkpoints, where 1 is the last, or at the base for {@link ShardRepair#NO_CHECKPOINT}. */

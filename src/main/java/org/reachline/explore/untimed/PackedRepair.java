@@ -58,8 +58,8 @@ final class PackedRepair {
         codec = new BatchCodec(shape);
         recount = new Expansion(graph);
         chunk = new long[CHUNK_STATES * shape.words()];
-        stages.add(new Stage(
-                work.sent().iterator(), count -> route.accept(chunk, lost.moveToFront(chunk, count)), _ -> {}));
+        stages.add(
+                new Stage(work.sent().iterator(), count -> route.accept(chunk, lost.keepLost(chunk, count)), _ -> {}));
         stages.add(new Stage(work.pending().iterator(), count -> expand(count, false), counts::subtract));
         stages.add(new Stage(work.visited().iterator(), count -> expand(count, true), counts::inherit));
         // Those states are counted in their turn, but the steps that they skip may be the only ones of some transition.

@@ -1,7 +1,5 @@
 package org.reachline.explore.untimed;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
@@ -74,11 +72,6 @@ final class PackedShards implements MemoryShards {
     private long expandedSinceSample;
 
     private @Nullable PackedRepair repair;
-
-    /** The shards that the latest repair has to load. */
-    private @Nullable LostShards toLoad;
-
-    private boolean rollsBack;
 
     /** Whether the next maps are those of a repair. */
     private boolean resumed;
@@ -234,8 +227,13 @@ final class PackedShards implements MemoryShards {
     @Override
     public void beginRepair(BitSet lost) {
         resumed = false;
-        rollsBack = false;
-        toLoad = new LostShards(lost, shape, routes.map());
+        // Their pending states are all loaded again.
+        LostShards unloaded = new LostShards(lost, shape, routes.map());
+        for (long left = pending.size(); left > 0; ) {
+            int count = pending.take(chunk, (int) Math.min(CHUNK_STATES, left));
+            left -= count;
+            pending.add(chunk, unloaded.keepOthers(chunk, count));
+        }
     }
 
     /** The checkpoint brings the counts of all that was expanded before it. */
@@ -245,13 +243,12 @@ final class PackedShards implements MemoryShards {
     }
 
     @Override
-    public void beginRollback(ShardMap next, BitSet lost) {
+    public void beginRollback(ShardMap next) {
         log.take(true).ifPresent(this::forget);
         pending.close();
         history.close();
         var _ = expansion.takeTallies();
-        toLoad = new LostShards(lost, shape, next);
-        rollsBack = true;
+
         resumed = false;
         // No state of a shard that it is about to lose will be left, so there is nothing to sift for.
         routes = new Routes(shape, new ShardMap(next.function(), new short[0]), -1);
@@ -264,14 +261,14 @@ final class PackedShards implements MemoryShards {
     }
 
     @Override
-    public void restoreLost(byte[] batch) {
+    public void restoreLost(BitSet shards, byte[] batch) {
         BatchKind kind = BatchKind.of(batch);
-        if (kind == BatchKind.TALLIES || (kind == BatchKind.PENDING && rollsBack)) {
+        if (kind == BatchKind.TALLIES) {
             absorb(batch);
             return;
         }
         long[] saved = read(batch);
-        int lost = requireNonNull(toLoad).moveToFront(saved, codec.countOf(batch));
+        int lost = new LostShards(shards, shape, routes.map()).keepLost(saved, codec.countOf(batch));
         if (kind == BatchKind.KNOWN) {
             addKnown(saved, lost);
         } else {

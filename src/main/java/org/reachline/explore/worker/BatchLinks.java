@@ -15,6 +15,12 @@ final class BatchLinks {
     /** The batches that a node's workers keep to send again take at most one part in so many of its memory. */
     private static final int MEMORY_PER_RESENT_BYTE = 32;
 
+    /**
+     * While a silent node holds the polls up, the batches that were to pass through it are missed, and the search goes on until it is given up.
+     * So many times as much is then kept, lest their sound senders count as lost.
+     */
+    private static final int EXCESS_BETWEEN_POLLS = 4;
+
     /** About what a batch takes on the heap besides its content. */
     private static final int BYTES_PER_BATCH = 64;
 
@@ -46,12 +52,21 @@ final class BatchLinks {
         Batch batch = content.addressed(owner, self, sent[owner]++);
         latest.add(batch);
         latestBytes += BYTES_PER_BATCH + batch.content().length;
-        while (latestBytes > mostBytes) {
+        forgetBeyond(EXCESS_BETWEEN_POLLS * mostBytes);
+        return batch;
+    }
+
+    /** The coordinator has heard from all owners, and polls again. */
+    void notePoll() {
+        forgetBeyond(mostBytes);
+    }
+
+    private void forgetBeyond(long bytes) {
+        while (latestBytes > bytes) {
             Batch oldest = latest.remove();
             latestBytes -= BYTES_PER_BATCH + oldest.content().length;
             forgotten[oldest.owner()]++;
         }
-        return batch;
     }
 
     /** Returns the last so many batches to each other owner, as far as it still has them. */

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
@@ -163,8 +164,7 @@ final class ShardOwner implements AutoCloseable {
                     notes.add(new Note.Uncounted(surviving.shards.uncountedStates()));
                 }
             }
-            case WaveOrder.Loaded loaded ->
-                requireNonNull(surviving).noteLoaded(BitSet.valueOf(loaded.shards()), loaded.checkpoint());
+            case WaveOrder.Loaded loaded -> requireNonNull(surviving).noteLoaded(loaded.checkpoint(), loaded.loads());
             case WaveOrder.Refire refire -> {
                 if (!refire.intact()) {
                     requireNonNull(surviving)
@@ -174,11 +174,7 @@ final class ShardOwner implements AutoCloseable {
                                     BitSet.valueOf(refire.empty()));
                 }
             }
-            case WaveOrder.Load load ->
-                reader = files.load(
-                        load,
-                        repairing ? requireNonNull(surviving).shards::restoreLost : forward()::absorb,
-                        exchange.owners());
+            case WaveOrder.Load load -> reader = files.load(load, takerOf(load), exchange.owners());
             case WaveOrder.LoadParts(GraphManifest graph) ->
                 reader = new PartReader(
                         session.environment(),
@@ -193,6 +189,9 @@ final class ShardOwner implements AutoCloseable {
                 useThreads(poll.threads());
                 exchange.grant(poll.creditBytes());
                 starved = poll.starved();
+                if (surviving != null) {
+                    surviving.links().notePoll();
+                }
                 scout.yieldMemoryIfShort();
             }
             case WaveOrder.Survey survey ->
@@ -473,7 +472,7 @@ final class ShardOwner implements AutoCloseable {
         WaveOrder.Assign next = order.assignment();
         repairing = true;
         if (order.rollsBack()) {
-            tables.beginRollback(next.map(), lost);
+            tables.beginRollback(next.map());
             assign(next);
             reader = new RollbackReader(
                     session, worker, log, requireNonNull(order.checkpoint()), tables.shards::forget, notes::add);
@@ -482,6 +481,11 @@ final class ShardOwner implements AutoCloseable {
             assign(next);
             tables.beginRepair(lost, order.checkpoint(), order.keepsLogs());
         }
+    }
+
+    private Consumer<byte[]> takerOf(WaveOrder.Load order) {
+        BitSet wanted = BitSet.valueOf(order.shards());
+        return repairing ? batch -> requireNonNull(surviving).shards.restoreLost(wanted, batch) : forward()::absorb;
     }
 
     /** Whether a fault now would leave it tables that another node's attempt could use. */

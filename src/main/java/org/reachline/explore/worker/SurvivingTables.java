@@ -15,6 +15,7 @@ import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.KeptShards;
+import org.reachline.explore.message.LoadProgress;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchPast;
 import org.reachline.explore.message.WaveOrder;
@@ -45,12 +46,12 @@ final class SurvivingTables implements AutoCloseable {
     private WaveOrder.@Nullable Assign assignment;
     private BatchLinks links = new BatchLinks(0, Batch.NO_OWNER, 0);
 
-    /** The shards that it is known to hold whole. Those that it is being handed are not yet among them. */
+    /** The shards that it is known to hold whole. Those that it is being handed in a move are not yet among them. */
     private BitSet whole = new BitSet();
 
     private KeptShards.Behind behind = KeptShards.Behind.NONE;
 
-    /** The states of its whole shards, until it has searched. What a move or a load adds is dropped if a fault cuts that short. */
+    /** The states of its whole shards, until it has searched. What a move adds is dropped if a fault cuts that short. */
     private long wholeStates;
 
     private boolean shared;
@@ -111,7 +112,10 @@ final class SurvivingTables implements AutoCloseable {
 
     /** Follows the assignment of a repair. */
     void beginRepair(BitSet lost, @Nullable CheckpointId source, boolean keepsLog) {
-        shards.beginRepair(lost);
+        BitSet unloaded = LoadProgress.shardsOf(
+                behind.loads().stream().filter(load -> !load.hasEnded()).toList());
+        unloaded.or(lost);
+        shards.beginRepair(unloaded);
         if (checkpointsBack(source) != ShardRepair.NO_CHECKPOINT) {
             shards.beginRestoring(checkpointsBack(source));
         }
@@ -123,17 +127,28 @@ final class SurvivingTables implements AutoCloseable {
         }
     }
 
-    /** Some shards hold all that they will get from a checkpoint, if there is one. */
-    void noteLoaded(BitSet loaded, @Nullable CheckpointId source) {
+    /** See {@link WaveOrder.Loaded}. */
+    void noteLoaded(@Nullable CheckpointId source, List<LoadProgress> loads) {
         if (source != null && whole.isEmpty() && !saved.contains(source)) {
-            // All its states are from that checkpoint, just as if it had saved them.
+            // All its states are from that checkpoint, just as if it had saved them. What it passes on of those is no
+            // successor.
+            shards.beginRepair(new BitSet());
             saved.addFirst(source);
             shards.noteCheckpoint();
         }
-        loaded.and(owned());
-        whole.or(loaded);
-        behind = new KeptShards.Behind(loaded.toLongArray(), source);
+        BitSet named = LoadProgress.shardsOf(loads);
+        BitSet own = owned();
+        noteBehind(
+                Stream.concat(
+                        behind.loads().stream().map(load -> load.outside(named)),
+                        loads.stream().map(load -> load.within(own))),
+                source);
+        whole.or(LoadProgress.shardsOf(behind.loads()));
         wholeStates = heldStates();
+    }
+
+    private void noteBehind(Stream<LoadProgress> loads, @Nullable CheckpointId source) {
+        behind = new KeptShards.Behind(loads.filter(LoadProgress::hasShards).toList(), source);
     }
 
     void refire(@Nullable CheckpointId source, BitSet restored, BitSet empty) {
@@ -224,16 +239,14 @@ final class SurvivingTables implements AutoCloseable {
             log.noteDropped();
         }
         whole = kept;
-        BitSet stillBehind = BitSet.valueOf(behind.shards());
-        stillBehind.and(kept);
-        behind = new KeptShards.Behind(stillBehind.toLongArray(), behind.checkpoint());
+        noteBehind(behind.loads().stream().map(load -> load.within(kept)), behind.checkpoint());
     }
 
-    /** Drops all that is outgoing or pending. No shard is whole again before the checkpoint is loaded. */
-    void beginRollback(ShardMap next, BitSet lost) {
+    /** Drops all that is outgoing or pending. No shard is whole again before its later states are removed. */
+    void beginRollback(ShardMap next) {
         shards.resume();
         dropOutgoing();
-        shards.beginRollback(next, lost);
+        shards.beginRollback(next);
         whole.clear();
         saved.clear();
         behind = KeptShards.Behind.NONE;

@@ -64,7 +64,9 @@ class RepairPlanTest {
         Manifest saved = manifestOf(otherEncoding ? new byte[] {7} : new byte[0], function, 0, 0)
                 .savedBy(ID, new WaveOrder.Assign(1, WORKERS, new ShardMap(function, owners)));
 
-        assertThat(choose(List.of(ID), 0, saved).orElseThrow().files(SPACE)).hasSize(files);
+        RepairPlan plan = choose(List.of(ID), 0, saved).orElseThrow();
+
+        assertThat(plan.files(SPACE).leftFor(plan.loads().getFirst())).hasSize(files);
     }
 
     /** The survivors have 300 states, and have been busy for 10 s. */

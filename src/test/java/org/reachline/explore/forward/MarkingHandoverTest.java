@@ -113,7 +113,7 @@ class MarkingHandoverTest {
         move(owners, map);
         List<ShardRepair> repairs = owners.stream().map(ShardRepair.class::cast).toList();
         repairs.forEach(owner -> owner.beginRepair(map.shardsOf(0)));
-        checkpoint.forEach(repairs.getFirst()::restoreLost);
+        checkpoint.forEach(file -> repairs.getFirst().restoreLost(map.shardsOf(0), file));
         repairs.forEach(owner -> owner.refire(1, map.shardsOf(0), new BitSet()));
         for (Shards owner : owners) {
             while (owner.settle()) {}

@@ -249,7 +249,7 @@ class SenderLogTest {
             renumber();
             assign();
             IntStream.range(0, OWNERS).forEach(owner -> repair(owner).beginRepair(lost));
-            files.forEach(file -> repair(random.nextInt(OWNERS)).restoreLost(file));
+            files.forEach(file -> repair(random.nextInt(OWNERS)).restoreLost(lost, file));
             deliver();
             note(owners.indexOf(newcomer), files);
             for (int owner = 0; owner < OWNERS; owner++) {
@@ -275,7 +275,7 @@ class SenderLogTest {
                 owners.get(owner).assign(new ShardMap(new byte[0], shared), owner);
                 repair(owner).beginRepair(before.shardsOf(victim));
             }
-            files.forEach(repair(victim)::restoreLost);
+            files.forEach(file -> repair(victim).restoreLost(before.shardsOf(victim), file));
             deliver();
             owners.set(victim, newOwner()).close();
             for (int owner = 0; owner < OWNERS; owner++) {

@@ -101,6 +101,9 @@ final class Coverage {
     /** By attempt: how many shards its repair has taken from a checkpoint in the end. */
     final Map<Long, Integer> restoredShards = new TreeMap<>();
 
+    /** By attempt: the waves that have loaded files. */
+    final Map<Long, Set<Integer>> loadSteps = new TreeMap<>();
+
     /** How many reports of surviving tables have been sent. */
     int survivors;
 
@@ -166,6 +169,11 @@ final class Coverage {
                     bundle.batches().stream().map(Batch::owner).distinct().count() > 1);
         } else if (envelope.message() instanceof SearchMessage.Wave wave) {
             see(envelope, wave.order());
+            if (wave.order() instanceof WaveOrder.Load) {
+                loadSteps
+                        .computeIfAbsent(envelope.attempt(), _ -> new HashSet<>())
+                        .add(wave.number());
+            }
             seeRepair(envelope.attempt(), wave.order());
             note(Feature.SURVEYED, wave.order() instanceof WaveOrder.Survey);
             seeWords(envelope.attempt(), wave.order());

@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -30,7 +29,6 @@ import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.shard.ShardRepair;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.WorkLimits;
@@ -43,7 +41,6 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.encoding.PackedGraphs;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomClaims;
@@ -69,7 +66,7 @@ class RepairTest {
         /** Packed states of a task that is large enough for them to have hints. */
         HINTED,
 
-        /** The same, of owners whose history never reaches back to a checkpoint, as for lack of memory. */
+        /** The same, of owners that have no history once there is a checkpoint, as for lack of memory. */
         SHORT_HISTORY;
 
         boolean isPacked() {
@@ -105,7 +102,7 @@ class RepairTest {
                     !kind.isPacked() && (kind == Kind.FREE_SETS || seed % 3 > 0),
                     (_, _) -> Optional.empty());
             if (kind == Kind.SHORT_HISTORY) {
-                world.space = world.space.around(withShortHistory(world.space.real()));
+                shortenHistory();
             } else if (kind == Kind.WORDS) {
                 world.space = world.space.beginningWith(WordEncodings.last());
             } else if (kind == Kind.ZONES) {
@@ -149,6 +146,14 @@ class RepairTest {
             }
         }
 
+        /** It has not yet run. */
+        void shortenHistory() {
+            world.space = world.space.around(AlteredShards.of(
+                    world.space.real(),
+                    "canRefire",
+                    (shards, arguments) -> world.catalog.commits() == 0 && shards.canRefire((int) arguments[0])));
+        }
+
         /** Starts again with owners that keep their shards. */
         void startWithoutMoves() {
             attempt.cancel();
@@ -173,6 +178,15 @@ class RepairTest {
         boolean runToNextCommit() {
             int commits = world.catalog.commits();
             return runUntil(() -> world.catalog.commits() > commits);
+        }
+
+        boolean runToMoreSavedThan(long saved) {
+            while (runToNextCommit() && !attempt.outcome().isDone()) {
+                if (world.catalog.savedStates() > saved) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         boolean runFor(int mostMillis) {
@@ -224,6 +238,11 @@ class RepairTest {
     private static final Task MORE_COUNTERS = Task.of(Models.parse("""
             module Counter { place left = 7, done  transition count : left -> done  transition undo : done -> left }
             configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter  instance d : Counter }
+            """));
+
+    private static final Task LONG_LINE = Task.of(Models.parse("""
+            module Station { place left = 9, done  transition make : left[1, 2] -> done  transition scrap : done[2, inf] -> left }
+            configuration Line { instance a : Station  instance b : Station  instance c : Station }
             """));
 
     @ParameterizedTest
@@ -397,21 +416,14 @@ class RepairTest {
         return AlteredShards.of(real, "restoreLost", (_, _) -> null);
     }
 
-    private static StateSpace withShortHistory(StateSpace real) {
-        return AlteredShards.of(
-                real,
-                "canRefire",
-                (shards, arguments) ->
-                        arguments[0].equals(ShardRepair.NO_CHECKPOINT) && shards.canRefire(ShardRepair.NO_CHECKPOINT));
-    }
-
     /** The survivors have gained states since the checkpoint, with odd seeds by a move too. Each further loss comes in mid-rollback, or before or after the next checkpoint. */
     @ParameterizedTest
-    @EnumSource(names = {"PACKED", "HINTED", "SHORT_HISTORY"})
-    void anUntimedSearchKeepsItsSurvivorsAndLoadsOnlyTheOtherShards(Kind kind) {
+    @EnumSource(names = {"PACKED", "HINTED"})
+    void anUntimedSearchRollsItsSurvivorsBackAndLoadsOnlyTheOtherShards(Kind kind) {
         List<Integer> loadedShards = new ArrayList<>();
         assertMostResume(seed -> {
             Search search = new Search(kind, seed, Duration.ofMillis(500));
+            search.shortenHistory();
             search.runToPart(0.3);
             search.runToNextCommit();
             if (seed % 2 == 1) {
@@ -424,9 +436,8 @@ class RepairTest {
                 search.restartAndGoOnWithout(search.group.get(search.world.random.nextInt(search.group.size())));
             }
             search.finish();
-            Map<Long, Integer> loads = search.world.coverage.loaded;
-            loadedShards.addAll(loads.values());
-            return loads.size() > 1;
+            loadedShards.addAll(search.world.coverage.rolledBack.values());
+            return search.world.coverage.rolledBack.size() > 1;
         });
         assertThat(loadedShards).anyMatch(shards -> shards > 0 && shards < ShardMap.SHARDS / 3);
     }
@@ -455,7 +466,7 @@ class RepairTest {
     void shardsThatHaveMovedSinceTheCheckpointAreLoadedInARollback() {
         List<Integer> loadedShards = new ArrayList<>();
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-            Search search = new Search(Kind.HINTED, seed, Duration.ofDays(1), MORE_COUNTERS);
+            Search search = new Search(Kind.SHORT_HISTORY, seed, Duration.ofDays(1), MORE_COUNTERS);
             search.runToPart(0.3);
             search.attempt.suspend();
             search.runUntil(() -> false);
@@ -844,27 +855,88 @@ class RepairTest {
                 .isLessThan(search.world.coverage.lostShards.get(2L));
     }
 
-    @Test
-    @KnownIssue(
-            because = "one file that has lost both its copies makes all lost shards begin empty",
-            failsWith = "the seeds whose lost shards all began empty")
-    void theShardsWhoseFilesAreLeftAreLoadedAfterThreeLossesAtOnce() {
-        List<Long> beganEmpty = new ArrayList<>();
+    @ParameterizedTest
+    @EnumSource(names = {"SETS", "ZONES", "WORDS"})
+    void theShardsWhoseFilesAreLeftAreLoadedAfterThreeLossesAtOnce(Kind kind) {
+        int partly = 0;
         for (long seed = 0; seed < 8; seed++) {
-            Search search = new Search(Kind.SETS, seed, Duration.ofSeconds(1));
+            Search search = new Search(kind, seed, Duration.ofSeconds(1));
             search.runToPart(0.5);
             if (search.runToNextCommit()) {
+                List<Peer> before = List.copyOf(search.group);
                 IntStream.range(0, 3).forEach(_ -> search.lose());
+                int readable = search.world.catalog.readableShardsOf(before);
                 search.goOn();
                 search.finish();
-                Set<Coverage.Feature> reached = search.world.coverage.reached;
-                if (reached.contains(Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE)) {
-                    beganEmpty.add(seed);
-                }
+
+                assertThat(search.world.coverage.restoredShards.getOrDefault(2L, readable))
+                        .as("the loaded shards of seed %d", seed)
+                        .isGreaterThanOrEqualTo(readable);
+                partly += readable > 0
+                                && search.world.coverage.reached.contains(
+                                        Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE)
+                        ? 1
+                        : 0;
             }
         }
 
-        assertThat(beganEmpty).as("the seeds whose lost shards all began empty").isEmpty();
+        assertThat(partly).isPositive();
+    }
+
+    /** Each fault takes a node, and comes as soon as the search has saved once since the last. */
+    @ParameterizedTest
+    @EnumSource(names = {"SETS", "WORDS", "HINTED", "SHORT_HISTORY"})
+    void savedWorkGrowsBetweenFaults(Kind kind) {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
+            Search search = new Search(kind, seed, Duration.ofMillis(500));
+
+            int faults = 0;
+            for (long saved = 0; faults < 1_000 && search.runToMoreSavedThan(saved); faults++) {
+                saved = search.world.catalog.savedStates();
+                search.restartAndGoOnWithout(search.group.get(search.world.random.nextInt(search.group.size())));
+            }
+
+            assertThat(faults).as("the faults of seed %d", seed).isBetween(1, 999);
+            search.finish();
+        }
+    }
+
+    /** Each fault comes after two steps of the load, and takes no node. */
+    @ParameterizedTest
+    @EnumSource(names = {"SETS", "ZONES", "WORDS", "HINTED"})
+    void aLoadEndsThoughFaultsComeSoonerThanItTakes(Kind kind) {
+        int mostFaults = 0;
+        for (long seed : new long[] {0, 5}) {
+            Search search = kind == Kind.HINTED
+                    ? new Search(kind, seed, Duration.ofDays(1), MORE_COUNTERS)
+                    : new Search(kind, seed, Duration.ofDays(1), LONG_LINE);
+            search.runToPart(0.8);
+            search.attempt.suspend();
+            search.runUntil(() -> false);
+            search.world.peers.forEach(peer -> search.world.restart(search.world.node(peer)));
+            search.group.subList(2, search.group.size()).clear();
+            long saved = search.world.catalog.savedStates();
+
+            int faults = 0;
+            for (;
+                    faults < 100 && search.attempt.progress().phase() != Progress.Phase.SEARCHING || faults == 0;
+                    faults++) {
+                search.goOn();
+                search.runUntil(() -> search.world
+                                        .coverage
+                                        .loadSteps
+                                        .getOrDefault(search.attempts, Set.of())
+                                        .size()
+                                > 2
+                        || search.attempt.progress().phase() == Progress.Phase.SEARCHING);
+            }
+
+            assertThat(faults).as("the attempts of seed %d", seed).isLessThan(100);
+            mostFaults = Math.max(mostFaults, faults);
+            assertThat(search.attempt.progress().states()).isGreaterThanOrEqualTo(saved);
+            search.finish();
+        }
+        assertThat(mostFaults).isGreaterThan(1);
     }
 
     @Test

@@ -3,7 +3,11 @@ package org.reachline.explore.simulation;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.github.luben.zstd.Zstd;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -11,11 +15,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 
-/** The run's checkpoint log. It requires that what is committed is durable, and is not deleted while it is the newest. */
+/** The run's checkpoint log. It requires that what is committed is durable, is not deleted while it is the newest, and has no fewer states than an earlier one that could still be read. */
 final class SimulatedCheckpointLog {
     private final SearchSimulation world;
     private final Map<String, byte[]> everWritten = new HashMap<>();
@@ -24,6 +29,8 @@ final class SimulatedCheckpointLog {
     /** The files of the newest checkpoint whose commit was acknowledged, and their holders' names. */
     private Map<String, List<String>> newest = Map.of();
 
+    private JsonNode lastManifest = MissingNode.getInstance();
+    private String lastManifestName = "";
     private long lastAttempt;
     private long savedStates;
 
@@ -40,6 +47,37 @@ final class SimulatedCheckpointLog {
     /** Returns the states of the last checkpoint that was to be committed. */
     long savedStates() {
         return savedStates;
+    }
+
+    /** Returns how many shards of the last checkpoint are gone from their writers' disks, but could be read elsewhere. */
+    int readableShardsOf(List<Peer> writers) {
+        if (!hasCopy(lastManifestName)) {
+            return 0;
+        }
+        Map<String, Boolean> readable = new HashMap<>();
+        for (JsonNode range : lastManifest.get("ranges")) {
+            String prefix = range.get("prefix").asText();
+            String writer = range.at("/holders/0/name").asText();
+            List<String> files = IntStream.range(
+                            range.get("first").asInt(), range.get("end").asInt())
+                    .mapToObj(number -> prefix + number)
+                    .toList();
+            if (writers.stream()
+                    .anyMatch(peer -> peer.name().equals(writer)
+                            && world.node(peer).disk.names().isEmpty())) {
+                readable.merge(prefix, files.stream().allMatch(this::hasCopy), Boolean::logicalAnd);
+            }
+        }
+        return Maps.filterValues(readable, whole -> whole).keySet().stream()
+                .flatMap(prefix ->
+                        Streams.stream(lastManifest.at("/index/shardsByPrefix").path(prefix)))
+                .mapToInt(word -> Long.bitCount(word.asLong()))
+                .sum();
+    }
+
+    private boolean hasCopy(String file) {
+        return world.peers.stream()
+                .anyMatch(peer -> world.node(peer).disk.find(file).isPresent());
     }
 
     void writing(String name, byte[] bytes) {
@@ -71,6 +109,7 @@ final class SimulatedCheckpointLog {
                 return CompletableFuture.runAsync(
                         () -> {
                             checkState(attempt == lastAttempt && !refusing, "fenced");
+                            requireNoLoss(entry);
                             committed.push(entry);
                             checkState(!world.dropsMessage(), "the answer was lost");
                             newest = files;
@@ -80,17 +119,50 @@ final class SimulatedCheckpointLog {
         };
     }
 
+    /** Zones become fewer as one takes in others. A checkpoint whose holders were silent is named by the next, and kept. */
+    private void requireNoLoss(byte[] entry) {
+        byte[] last = committed.peek();
+        if (last == null || CheckpointLog.givesUpEarlier(last) || CheckpointLog.givesUpEarlier(entry)) {
+            return;
+        }
+        JsonNode pointer = Cbor.read(entry, JsonNode.class);
+        JsonNode earlier = Cbor.read(last, JsonNode.class);
+        if (pointer.get("states").asLong() >= earlier.get("states").asLong()
+                || !pointer.get("stranded").isEmpty()) {
+            return;
+        }
+        JsonNode encoding = manifestOf(pointer).get("encoding");
+        if (encoding.equals(manifestOf(earlier).get("encoding"))
+                && !world.space.under(((BinaryNode) encoding).binaryValue()).countsZones()
+                && holdersOf(earlier).keySet().stream().allMatch(this::hasCopy)) {
+            world.breaches.add("the saved states fell from " + earlier.get("states") + " to " + pointer.get("states"));
+        }
+    }
+
+    private JsonNode manifestOf(JsonNode pointer) {
+        return Cbor.read(
+                Zstd.decompress(everWritten.get(pointer.at("/manifest/name").asText())), JsonNode.class);
+    }
+
     private Map<String, List<String>> filesOf(byte[] entry) {
         JsonNode pointer = Cbor.read(entry, JsonNode.class);
-        String manifest = pointer.at("/manifest/name").asText();
-        Map<String, List<String>> files = new HashMap<>();
-        files.put(manifest, pointer.at("/manifest/holders").findValuesAsText("name"));
-        JsonNode content = Cbor.read(Zstd.decompress(everWritten.get(manifest)), JsonNode.class);
-        savedStates = content.get("states").asLong();
-        if (savedStates > 0 && content.get("ranges").isEmpty()) {
+        lastManifest = manifestOf(pointer);
+        lastManifestName = pointer.at("/manifest/name").asText();
+        savedStates = lastManifest.get("states").asLong();
+        if (savedStates > 0 && lastManifest.get("ranges").isEmpty()) {
             world.breaches.add("a checkpoint was committed without the states that it counts");
         }
-        for (JsonNode range : content.get("ranges")) {
+        Map<String, List<String>> files = holdersOf(pointer);
+        files.keySet().forEach(this::requireDurable);
+        return files;
+    }
+
+    private Map<String, List<String>> holdersOf(JsonNode pointer) {
+        Map<String, List<String>> files = new HashMap<>();
+        files.put(
+                pointer.at("/manifest/name").asText(),
+                pointer.at("/manifest/holders").findValuesAsText("name"));
+        for (JsonNode range : manifestOf(pointer).get("ranges")) {
             for (int number = range.get("first").asInt();
                     number < range.get("end").asInt();
                     number++) {
@@ -99,7 +171,6 @@ final class SimulatedCheckpointLog {
                         range.get("holders").findValuesAsText("name"));
             }
         }
-        files.keySet().forEach(this::requireDurable);
         return files;
     }
 

@@ -230,7 +230,7 @@ class PackedRepairTest {
             BitSet lost = replace(victim, next);
             MemoryShards newcomer = (MemoryShards) owners.get(victim);
             all().filter(owner -> owner != newcomer).forEach(owner -> owner.beginRestoring(1));
-            checkpoint.forEach(newcomer::restoreLost);
+            checkpoint.forEach(batch -> newcomer.restoreLost(lost, batch));
             deliverAll(owners);
             newcomer.noteCheckpoint();
             all().forEach(owner -> owner.refire(1, lost, new BitSet()));

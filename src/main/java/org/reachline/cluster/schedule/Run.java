@@ -65,7 +65,10 @@ final class Run {
     /** Whether those nodes were told to keep the tables of that attempt, and no further one has begun. */
     private boolean keepsTables;
 
-    /** Those of them that had more work than cores at the time. */
+    /** Whether a fault has ended that attempt. Otherwise it may have been ended to leave a node. */
+ boolean failedLast;
+
+ /** Those of them that had more work than cores at the time. */
     private List<WorkerHost> sharedHosts = List.of();
 
     private final FurthestFault furthestFault = new FurthestFault();
@@ -128,6 +131,7 @@ final class Run {
     /** Its attempt is ending, and the members keep their tables. */
     void keepTables(Attempt ending) {
         keepsTables = true;
+ failedLast = false;
         sharedHosts = ending.hosts().stream()
                 .filter(host -> host.heldCores > host.cores())
                 .toList();

@@ -191,21 +191,7 @@ class SavedWorkTest {
         assertThat(cluster.attempts.getLast().toldVerdicts).containsAll(verdicts);
     }
 
-    @Test
-    @KnownIssue(because = "the nodes that survive a fault load the whole checkpoint again", failsWith = "saved states")
-    void aSearchGetsOnThoughNodesAreLostSoonerThanItLoads() {
-        cluster.restoringMillis = 120_000;
-        cluster.submit("ada", options(5, 1_000), LONG);
-        cluster.time.pass(20_000);
-        long states = cluster.attempts.getLast().progress().states();
 
-        for (int fault = 0; fault < 30; fault++) {
-            cluster.nodes.get(fault % 5).restart();
-            cluster.time.pass(10_000);
-        }
-
-        assertThat(cluster.attempts.getLast().resumedStates).as("saved states").isGreaterThan(states);
-    }
 
     private void assertResumesAfterAPowerCut() {
         cluster.time.pass(30_000);

@@ -129,6 +129,25 @@ class SearchUnderChurnTest {
                 .anyMatch(member -> member.peer().equals(shared));
     }
 
+    @Test
+    void aSurvivorThatIsSlowAtTheFaultKeepsItsPlace() {
+        submit(SimulatedTask.search(0, 1e5, 1_000).withBytesPerState(0));
+        cluster.time.pass(100_000);
+        SimulatedAttempt first = attempt();
+        List<SimulatedNode> workers = cluster.nodes.subList(3, 6).stream()
+                .filter(node -> !node.peer.equals(first.seats.getFirst().peer()))
+                .toList();
+        workers.getFirst().measuredSpeed = 0.35;
+        cluster.time.pass(2_000);
+
+        workers.getLast().kill();
+
+        assertThat(cluster.time.runUntil(() -> attempt() != first, 30_000)).isTrue();
+        assertThat(attempt().spec.members())
+                .extracting(Assignment.Member::peer)
+                .contains(workers.getFirst().peer);
+    }
+
     /** The leader is lost together with the coordinator, so no node reports the group. */
     @Test
     void aNewLeaderResumesASearchOnTheNodesThatHoldItsTables() {

@@ -429,8 +429,8 @@ final class Attempts {
                 attempt.run.history.interrupt();
             }
             if (kind == FailureBudget.Failure.NODE_LOST || kind == FailureBudget.Failure.INTERRUPTED) {
- stopKeepingTables(attempt, "stopped");
- attempt.run.failedLast = true;
+                stopKeepingTables(attempt, "stopped");
+                attempt.run.failedLast = true;
             } else {
                 stop(attempt, "stopped");
             }

@@ -66,9 +66,9 @@ final class Run {
     private boolean keepsTables;
 
     /** Whether a fault has ended that attempt. Otherwise it may have been ended to leave a node. */
- boolean failedLast;
+    boolean failedLast;
 
- /** Those of them that had more work than cores at the time. */
+    /** Those of them that had more work than cores at the time. */
     private List<WorkerHost> sharedHosts = List.of();
 
     private final FurthestFault furthestFault = new FurthestFault();
@@ -131,7 +131,7 @@ final class Run {
     /** Its attempt is ending, and the members keep their tables. */
     void keepTables(Attempt ending) {
         keepsTables = true;
- failedLast = false;
+        failedLast = false;
         sharedHosts = ending.hosts().stream()
                 .filter(host -> host.heldCores > host.cores())
                 .toList();

@@ -23,8 +23,8 @@ final class SlowSurvivors {
         if (slow.isEmpty()) {
             return seats;
         }
-        List<WorkerHost> all =
-                Stream.concat(seats.stream().map(AttemptSeat::host), slow.stream()).toList();
+        List<WorkerHost> all = Stream.concat(seats.stream().map(AttemptSeat::host), slow.stream())
+                .toList();
         return Stream.concat(
                         seats.stream(),
                         run.allowedAmong(all, fleet, nowMillis).stream()

@@ -82,7 +82,7 @@ final class CheckpointLoad {
                 .send(
                         owners,
                         order,
-                        _ -> poller.settle(status -> {
+                        _ -> poller.settleAnew(status -> {
                             if (end.resumable() && !parts.ledger().anyUnread()) {
                                 tell(List.of(new LoadProgress(shards, end.position() + 1)), () -> next(status, then));
                             } else {

@@ -71,6 +71,7 @@ final class Checkpoints {
     /** The run's states need all of its room on the disks. */
     private boolean forgone;
 
+    private boolean lostSeveral;
     private boolean deletionDue;
     private Runnable afterCommit = () -> {};
     private @Nullable Draft draft;
@@ -142,6 +143,16 @@ final class Checkpoints {
         earlierLogs = prefixes;
     }
 
+    /** The last fault has taken more than one node. */
+    void noteSeveralLost() {
+        lostSeveral = true;
+    }
+
+    /** Whether that is so, or an earlier attempt has prepared for it. */
+    boolean expectsSeveralLosses() {
+        return lostSeveral || (basis != null && CopyCount.isMostIn(basis.manifest()));
+    }
+
     /** Returns the checkpoint that the search stands on. */
     Optional<Saved> basis() {
         return Optional.ofNullable(basis);
@@ -172,13 +183,14 @@ final class Checkpoints {
     }
 
     /** Begins a checkpoint of some owners' files, and returns their order. The manifest has all else. */
-    WaveOrder.Save begin(Manifest manifest, WaveOrder.Assign assignment) {
+    WaveOrder.Save begin(Manifest manifest, WaveOrder.Assign assignment, int copies) {
         List<SearchParty> owners = assignment.owners();
         announced = false;
         checkState(!busy(), "a checkpoint is under way");
         CheckpointId id = new CheckpointId(session.attempt(), ++lastNumber);
         draft = new Draft(id, manifest.savedBy(id, assignment), owners, new ArrayList<>(), new ArrayList<>());
-        return new WaveOrder.Save(id.number(), collectGarbage(id, SearchParty.nodesOf(owners), CheckpointLog.KEPT - 1));
+        return new WaveOrder.Save(
+                id.number(), collectGarbage(id, SearchParty.nodesOf(owners), CheckpointLog.KEPT - 1), copies);
     }
 
     /**
@@ -245,7 +257,7 @@ final class Checkpoints {
     /** Runs something once what {@link #makeRoom} or {@link #forgo} have given up is deleted from some nodes, whose workers have left. */
     void onceRoomIsMade(List<Peer> nodes, Runnable then) {
         if (deletionDue && committing) {
-            afterCommit = () -> onceRoomIsMade(nodes, then);
+            onceCommitHasEnded(() -> onceRoomIsMade(nodes, then));
         } else if (deletionDue) {
             deletionDue = false;
             deleteAll(nodes, then);
@@ -253,6 +265,15 @@ final class Checkpoints {
             then.run();
         } else {
             coordinator.await(madeRoom, _ -> then.run(), _ -> then.run());
+        }
+    }
+
+    /** Runs something once no checkpoint whose files are all saved is still on its way into the log. */
+    void onceCommitHasEnded(Runnable then) {
+        if (committing) {
+            afterCommit = then;
+        } else {
+            then.run();
         }
     }
 
@@ -348,11 +369,12 @@ final class Checkpoints {
     private void write(CheckpointId id, String name, Manifest manifest, List<Peer> targets) {
         committing = true;
         RunFiles files = session.files();
+        int copies = CopyCount.ofManifest(workers.get());
         List<Pointer.Stranded> ahead = stranded.stream()
                 .filter(one -> one.pointer().states() >= manifest.states())
                 .toList();
         CompletableFuture<Pointer> saved = files.write(name, manifest.toBytes())
-                .thenCompose(_ -> files.secure(name, targets))
+                .thenCompose(_ -> files.secure(name, targets, List.of(), copies))
                 .thenApply(holders -> new Pointer(
                         Pointer.format(),
                         id,

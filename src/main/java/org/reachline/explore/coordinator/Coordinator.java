@@ -287,7 +287,7 @@ public final class Coordinator extends Actor {
         roster.dismissAll(() -> {
             // What the workers noted as they left is of no concern to the new ones.
             restart = null;
-            afterDismissal.run();
+            checkpoints.onceCommitHasEnded(afterDismissal);
         });
     }
 

@@ -35,6 +35,10 @@ final class CopyCount {
     /** Whether a checkpoint was saved with the most copies. */
     static boolean isMostIn(Manifest saved) {
         return !saved.ranges().isEmpty()
-                && 2 * saved.ranges().stream().filter(range -> range.holders().size() >= MOST).count() > saved.ranges().size();
+                && 2
+                                * saved.ranges().stream()
+                                        .filter(range -> range.holders().size() >= MOST)
+                                        .count()
+                        > saved.ranges().size();
     }
 }

@@ -99,6 +99,12 @@ final class Poller {
         poll(WaveOrder.Phase.HOLD, _ -> settleAfterPoll(then));
     }
 
+    /** Does the same for work that has just begun, and that waits for the credit of the polls. */
+    void settleAnew(Consumer<WaveReport> then) {
+        phaseNanos = session.nanoTime();
+        settle(then);
+    }
+
     private void settleAfterPoll(Consumer<WaveReport> then) {
         long receivedEarlier = ledger.receivedBytes();
         Runnable again = () -> poll(WaveOrder.Phase.HOLD, later -> {

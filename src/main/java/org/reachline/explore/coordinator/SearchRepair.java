@@ -52,7 +52,7 @@ final class SearchRepair {
 
     private RepairPlan plan;
     private WaveOrder.Assign assignment;
-    private boolean missedFiles;
+
     private long preparedNanos;
     private long loadedNanos;
 
@@ -90,15 +90,12 @@ final class SearchRepair {
         return loadedNanos;
     }
 
-    /** Returns the states of the newest checkpoint, unless that is known to lack files, or to count them in another way. */
+    /** Returns the states of the newest checkpoint, unless that counts them in another way. Holders that are missing may yet return. */
     long statesStillSaved() {
         byte[] encoding = plan.survivors().asCheckpoint().encoding();
-        boolean comparable = !missedFiles
-                && plan.unsaved().isEmpty()
-                && !session.space().under(encoding).countsZones()
-                && parts.checkpoints().basis().map(Checkpoints.Saved::manifest).stream()
-                        .allMatch(saved -> Arrays.equals(saved.encoding(), encoding)
-                                && saved.files().stream().allMatch(plan.patience()::mayReach));
+        boolean comparable = !session.space().under(encoding).countsZones()
+                && parts.checkpoints().basis().stream()
+                        .allMatch(saved -> Arrays.equals(saved.manifest().encoding(), encoding));
         return parts.checkpoints().committed().stream()
                 .limit(comparable ? 1 : 0)
                 .mapToLong(Pointer::states)
@@ -172,7 +169,7 @@ final class SearchRepair {
     }
 
     private void doWithout(List<String> unread) {
-        missedFiles = true;
+
         BitSet begun = plan.survivors().lostOrBehind();
         Optional<RepairPlan> partial = session.space().refiresFromTables()
                 ? plan.without(session.space(), Set.copyOf(unread))
@@ -208,7 +205,7 @@ final class SearchRepair {
                 .send(
                         assignment.owners(),
                         new WaveOrder.Begin(),
-                        begun -> poller.settle(status -> {
+                        begun -> poller.settleAnew(status -> {
                             long uncounted = begun.notesOf(Note.Uncounted.class).stream()
                                     .mapToLong(Note.Uncounted::states)
                                     .sum();
@@ -251,6 +248,6 @@ final class SearchRepair {
     }
 
     private void settleAfter(List<SearchParty> workers, WaveOrder order, Consumer<WaveReport> next) {
-        parts.waves().send(workers, order, _ -> poller.settle(next));
+        parts.waves().send(workers, order, _ -> poller.settleAnew(next));
     }
 }

@@ -106,7 +106,12 @@ final class SearchSaves {
                                     : balancer.current().map().function(),
                             handingOver);
             parts.ledger().expectWriters(owners.size());
-            WaveOrder.Save order = parts.checkpoints().begin(manifest, balancer.current());
+            int copies = CopyCount.ofStates(
+                    session.space(),
+                    owners,
+                    manifest.busyNanos(),
+                    parts.checkpoints().expectsSeveralLosses());
+            WaveOrder.Save order = parts.checkpoints().begin(manifest, balancer.current(), copies);
             CheckpointId checkpoint = new CheckpointId(session.attempt(), order.checkpoint());
             parts.ledger().noteContained(checkpoint);
             parts.waves().send(owners, order, _ -> then.accept(checkpoint, heldNanos));

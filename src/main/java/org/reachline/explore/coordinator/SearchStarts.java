@@ -57,10 +57,14 @@ final class SearchStarts {
     /** Goes on with the tables that a fault has left, if that is better than a start without them. */
     void afterFault() {
         Runnable doWithout = () -> parts.roster().dismissAll(this::startWithoutTables);
-        parts.roster()
-                .muster(
-                        parts.handle().members(),
-                        muster -> recovery.planRepair(muster, plan -> plan.ifPresentOrElse(this::repair, doWithout)));
+        parts.roster().muster(parts.handle().members(), muster -> {
+            if (muster.survivorsFor(null)
+                    .filter(SurvivingOwners::lackSeveralNodes)
+                    .isPresent()) {
+                parts.checkpoints().noteSeveralLost();
+            }
+            recovery.planRepair(muster, plan -> plan.ifPresentOrElse(this::repair, doWithout));
+        });
     }
 
     /** Starts from the newest usable checkpoint, else from a kept graph, else from the entries. */

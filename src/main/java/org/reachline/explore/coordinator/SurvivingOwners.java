@@ -128,6 +128,12 @@ final class SurvivingOwners {
                 || tables.stream().allMatch(one -> one.past().start().attempt() > checkpoint.attempt());
     }
 
+    /** Whether the missing owners must have had more than one node. */
+    boolean lackSeveralNodes() {
+        return formerOwners() - workers.size()
+                > 1.5 * workers.size() / SearchParty.nodesOf(workers).size();
+    }
+
     /** Returns the part of all shards that is lost. */
     double lostPart() {
         return (double) lost().cardinality() / ShardMap.SHARDS;

@@ -2,6 +2,7 @@ package org.reachline.explore.group;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.reachline.explore.message.Plan;
 import org.reachline.explore.message.SearchParty;
@@ -13,10 +14,19 @@ public final class CopyTargets {
 
     private CopyTargets() {}
 
-    /** Each node starts with its successor in the group, so that the copies spread evenly. */
+    /**
+     * Each node starts with the one that is half the group away, by their names. So the copies spread evenly, nodes keep each other's in pairs,
+     * which the fewest losses take together, and a rack of neighbours holds no file twice. The next is a quarter away.
+     */
     public static List<Peer> of(Peer node, List<SearchParty> group, Plan plan) {
-        List<Peer> others = new ArrayList<>(SearchParty.nodesOf(group));
-        Collections.rotate(others, -others.indexOf(node));
+        List<Peer> ring = new ArrayList<>(SearchParty.nodesOf(group));
+        ring.sort(Comparator.comparing(Peer::name));
+        Collections.rotate(ring, -ring.indexOf(node));
+        List<Peer> others = new ArrayList<>();
+        if (!ring.isEmpty()) {
+            others.addAll(List.of(ring.get(ring.size() / 2), ring.get(ring.size() / 4)));
+        }
+        others.addAll(ring);
         others.addAll(plan.spares());
         others.add(plan.coordinator());
         return among(node, others);

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
 import org.reachline.explore.shard.SpillFiles;
@@ -19,6 +20,26 @@ public interface RunFiles {
      * fails if none does, unless the cluster has no other node. A copy on a node that is being stopped is followed by a further one.
      */
     CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates);
+
+    /**
+     * Secures a file that some nodes already hold, this one among them, or none. It has a second holder afterwards, or fails as {@link #secure} does.
+     * A third is asked if that is {@code wanted}, but done without if it fails.
+     */
+    default CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates, List<Peer> holders, int wanted) {
+        return (holders.size() < 2 ? secure(name, candidates) : CompletableFuture.completedFuture(holders))
+                .thenCompose(some -> {
+                    List<Peer> others = candidates.stream()
+                            .filter(peer -> !some.contains(peer))
+                            .toList();
+                    return some.size() >= wanted || others.isEmpty()
+                            ? CompletableFuture.completedFuture(some)
+                            : secure(name, others)
+                                    .thenApply(more -> Stream.concat(some.stream(), more.stream())
+                                            .distinct()
+                                            .toList())
+                                    .exceptionally(_ -> some);
+                });
+    }
 
     /** Returns the node that {@link #secure} would now ask first. */
     Optional<Peer> firstKeeper(List<Peer> candidates);

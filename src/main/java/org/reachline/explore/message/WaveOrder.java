@@ -92,8 +92,8 @@ public sealed interface WaveOrder {
     /** Notes a sample of this many edges. */
     record Survey(int sampleSize) implements WaveOrder {}
 
-    /** At a consistent cut: deletes garbage, writes everything to files, and starts making those durable. */
-    record Save(int checkpoint, Sweep sweep) implements WaveOrder {}
+    /** At a consistent cut: deletes garbage, writes everything to files, and starts making those durable on so many nodes. */
+    record Save(int checkpoint, Sweep sweep, int copies) implements WaveOrder {}
 
     /** At a consistent cut, after a move or a restore: says that all shards hold just what they do in a checkpoint. */
     record Match(CheckpointId checkpoint) implements WaveOrder {}

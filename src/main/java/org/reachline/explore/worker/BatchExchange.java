@@ -54,6 +54,7 @@ final class BatchExchange implements ShardExchange.Outlet {
     private long receivedBytes;
     private long creditBytes;
     private boolean inBurst;
+    private boolean loading;
 
     /** {@code indexes} has the index by which the links name each of the owners. */
     BatchExchange(
@@ -108,6 +109,11 @@ final class BatchExchange implements ShardExchange.Outlet {
         long taken = receivedBytes;
         receivedBytes = 0;
         return taken;
+    }
+
+    /** Owners that load a checkpoint pass nearly all of it on, so they too {@link #recyclesCredit recycle their credit}. */
+    void noteLoading(boolean isLoading) {
+        loading = isLoading;
     }
 
     void grant(long bytes) {
@@ -207,7 +213,7 @@ final class BatchExchange implements ShardExchange.Outlet {
      * may send as much as they take in, which adds nothing to what is in flight.
      */
     private boolean recyclesCredit() {
-        return shards instanceof BackwardShards;
+        return loading || shards instanceof BackwardShards;
     }
 
     private boolean canPack() {

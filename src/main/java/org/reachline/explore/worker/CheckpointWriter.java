@@ -24,6 +24,7 @@ final class CheckpointWriter {
     private final Iterator<byte[]> batches;
     private final Iterator<byte[]> inPlaceOfLog;
     private final boolean withoutLog;
+    private final int copies;
     private final int threads;
     private final List<SearchParty> owners;
     private final Consumer<Note> notes;
@@ -36,7 +37,7 @@ final class CheckpointWriter {
             OwnerLog log,
             FileSeries snapshot,
             ShardSnapshots shards,
-            boolean copied,
+            int copies,
             int threads,
             List<SearchParty> owners,
             Consumer<Note> notes,
@@ -47,9 +48,10 @@ final class CheckpointWriter {
         this.log = log;
         this.snapshot = snapshot;
         unlogged = Iterators.transform(shards.takeUnlogged(), BatchFile::uncompressed);
-        batches = shards.snapshot(batch -> BatchFile.of(batch, copied));
+        batches = shards.snapshot(batch -> BatchFile.of(batch, copies > 1));
         inPlaceOfLog = Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed);
         withoutLog = log.broken();
+        this.copies = copies;
         this.threads = threads;
         this.owners = owners;
         this.notes = notes;
@@ -87,9 +89,9 @@ final class CheckpointWriter {
             if (withoutLog) {
                 secureSnapshot(List.of());
                 // If this succeeds, the next checkpoint can use the log again.
-                log.secure(owners, _ -> {}, _ -> {});
+                log.secure(owners, copies, _ -> {}, _ -> {});
             } else {
-                log.secure(owners, this::secureSnapshot, this::giveUp);
+                log.secure(owners, copies, this::secureSnapshot, this::giveUp);
             }
         }
         return false;
@@ -99,6 +101,7 @@ final class CheckpointWriter {
         snapshot.secure(
                 snapshot.size(),
                 owners,
+                copies,
                 files -> notes.accept(new Note.Saved(checkpoint.number(), logged, files)),
                 this::giveUp);
     }

@@ -1,6 +1,8 @@
 package org.reachline.explore.worker;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -40,7 +42,7 @@ final class FileSeries {
     /** The holders of each file that has been secured, from the first on. */
     private final List<List<Peer>> secured = new ArrayList<>();
 
-    /** The secured files whose copy is gone, is on a node that does not answer, or could now be further away. */
+    /** The secured files that lack a copy, since it is gone, is on a node that does not answer, could now be further away, or was not wanted then. */
     private final BitSet alone = new BitSet();
 
     /** Completes once all files that were begun are written, and fails if one is not. */
@@ -144,13 +146,23 @@ final class FileSeries {
      * secured are copied again if their copy has been lost since, or was made while there was no better place. Then it gives all that are secured, which are more
      * only if a later checkpoint has replaced the caller's.
      */
-    void secure(int count, List<SearchParty> owners, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
+    void secure(
+            int count,
+            List<SearchParty> owners,
+            int copies,
+            Consumer<List<FileRange>> then,
+            Consumer<Throwable> onFailure) {
         List<Peer> copyTargets = CopyTargets.of(session.environment().self(), owners, session.plan());
         int atOnce = Math.ceilDiv(
                 COPIES_AT_ONCE, (int) owners.stream().filter(session::isLocal).count());
+        Securing securing = new Securing(count, atOnce, copies, new ArrayList<>(copyTargets), then, onFailure);
         session.files().firstKeeper(copyTargets).ifPresent(keeper -> {
             for (int number = 0; number < secured.size(); number++) {
-                if (isSaferOn(keeper, secured.get(number))) {
+                List<Peer> holders = secured.get(number);
+                if (isSaferOn(keeper, holders)) {
+                    securing.gone.putAll(number, holders);
+                    alone.set(number);
+                } else if (holders.size() < copies && !holders.containsAll(copyTargets)) {
                     alone.set(number);
                 }
             }
@@ -160,7 +172,7 @@ final class FileSeries {
                 .filter(holder -> !holder.equals(session.environment().self()))
                 .distinct()
                 .toList();
-        new Securing(count, atOnce, new ArrayList<>(copyTargets), then, onFailure).check(keepers.iterator());
+        securing.check(keepers.iterator());
     }
 
     private static boolean isSaferOn(Peer keeper, List<Peer> holders) {
@@ -183,18 +195,24 @@ final class FileSeries {
     private final class Securing {
         private final int count;
         private final int atOnce;
+        private final int copies;
         private final List<Peer> targets;
         private final Consumer<List<FileRange>> then;
         private final Consumer<Throwable> onFailure;
 
+        /** By the number of a file: those of its holders that no longer count. */
+        private final SetMultimap<Integer, Peer> gone = HashMultimap.create();
+
         Securing(
                 int count,
                 int atOnce,
+                int copies,
                 List<Peer> targets,
                 Consumer<List<FileRange>> then,
                 Consumer<Throwable> onFailure) {
             this.count = count;
             this.atOnce = atOnce;
+            this.copies = copies;
             this.targets = targets;
             this.then = then;
             this.onFailure = onFailure;
@@ -211,6 +229,7 @@ final class FileSeries {
             Consumer<BitSet> note = held -> {
                 for (int number = 0; number < known; number++) {
                     if (secured.get(number).contains(keeper) && !held.get(number)) {
+                        gone.put(number, keeper);
                         alone.set(number);
                     }
                 }
@@ -243,18 +262,28 @@ final class FileSeries {
 
         /** The numbers ascend. */
         private void copy(List<Integer> numbers) {
-            Map<Integer, CompletableFuture<List<Peer>>> copies =
-                    Maps.toMap(numbers, number -> session.files().secure(prefix + number, List.copyOf(targets)));
+            Map<Integer, CompletableFuture<List<Peer>>> begun = Maps.toMap(
+                    numbers,
+                    number -> session.files()
+                            .secure(prefix + number, List.copyOf(targets), holdersLeftOf(number), copies));
             worker.await(
-                    CompletableFuture.allOf(copies.values().toArray(CompletableFuture<?>[]::new)),
+                    CompletableFuture.allOf(begun.values().toArray(CompletableFuture<?>[]::new)),
                     _ -> {
-                        copies.forEach((number, holders) -> record(number, holders.join()));
+                        begun.forEach((number, holders) -> record(number, holders.join()));
                         copyNext();
                     },
                     cause -> {
                         failuresInARow++;
                         onFailure.accept(cause);
                     });
+        }
+
+        private List<Peer> holdersLeftOf(int number) {
+            return number < secured.size()
+                    ? secured.get(number).stream()
+                            .filter(holder -> !gone.containsEntry(number, holder))
+                            .toList()
+                    : List.of();
         }
 
         private void record(int number, List<Peer> holders) {

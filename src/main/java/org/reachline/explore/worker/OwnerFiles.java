@@ -63,7 +63,7 @@ final class OwnerFiles {
                 log,
                 new FileSeries(session, worker, checkpoint.snapshotPrefix(seat.number())),
                 shards,
-                !session.isAlone(owners),
+                session.isAlone(owners) ? 1 : order.copies(),
                 threads,
                 owners,
                 notes,

@@ -90,7 +90,7 @@ final class OwnerLog {
     }
 
     /** Does what {@link FileSeries#secure} does, for all its files. */
-    void secure(List<SearchParty> owners, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
+    void secure(List<SearchParty> owners, int copies, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
         Consumer<List<FileRange>> rest = then;
         for (FileSeries files : series.reversed()) {
             int count = files.size();
@@ -98,6 +98,7 @@ final class OwnerLog {
             rest = before -> files.secure(
                     count,
                     owners,
+                    copies,
                     ranges -> next.accept(
                             Stream.concat(before.stream(), ranges.stream()).toList()),
                     onFailure);

@@ -187,6 +187,7 @@ final class ShardOwner implements AutoCloseable {
             case WaveOrder.Poll poll -> {
                 enter(poll.phase());
                 useThreads(poll.threads());
+                exchange.noteLoading(reader != null && !reader.finished());
                 exchange.grant(poll.creditBytes());
                 starved = poll.starved();
                 if (surviving != null) {

@@ -191,8 +191,6 @@ class SavedWorkTest {
         assertThat(cluster.attempts.getLast().toldVerdicts).containsAll(verdicts);
     }
 
-
-
     private void assertResumesAfterAPowerCut() {
         cluster.time.pass(30_000);
         long states = cluster.attempts.getLast().progress().states();

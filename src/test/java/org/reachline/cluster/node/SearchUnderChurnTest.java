@@ -143,9 +143,7 @@ class SearchUnderChurnTest {
         workers.getLast().kill();
 
         assertThat(cluster.time.runUntil(() -> attempt() != first, 30_000)).isTrue();
-        assertThat(attempt().spec.members())
-                .extracting(Assignment.Member::peer)
-                .contains(workers.getFirst().peer);
+        assertThat(attempt().spec.members()).extracting(Assignment.Member::peer).contains(workers.getFirst().peer);
     }
 
     /** The leader is lost together with the coordinator, so no node reports the group. */

@@ -883,6 +883,31 @@ class RepairTest {
         assertThat(partly).isPositive();
     }
 
+    /** It has no history by then, so it could not do without any file. */
+    @Test
+    void anUntimedSearchThatHasLostTwoNodesAtOnceSavesWhatOutlastsTwoMore() {
+        assertMostResume(seed -> {
+            Search search = new Search(Kind.SHORT_HISTORY, seed, Duration.ofMillis(200), MORE_COUNTERS);
+            search.startWithoutMoves();
+            search.runToPart(0.1);
+            search.runToNextCommit();
+            search.group.subList(3, 5).clear();
+            search.group.addAll(search.world.peers.subList(5, 7));
+            search.goOn();
+            if (!search.runToMoreSavedThan(search.world.catalog.savedStates() + search.states / 10)) {
+                return search.finish();
+            }
+            long saved = search.world.catalog.savedStates();
+            search.lose();
+            search.lose();
+            search.goOn();
+
+            assertThat(search.finish()).isTrue();
+            assertThat(search.attempt.outcome().join().work().resumedStates()).isGreaterThanOrEqualTo(saved);
+            return true;
+        });
+    }
+
     /** Each fault takes a node, and comes as soon as the search has saved once since the last. */
     @ParameterizedTest
     @EnumSource(names = {"SETS", "WORDS", "HINTED", "SHORT_HISTORY"})
@@ -901,7 +926,7 @@ class RepairTest {
         }
     }
 
-    /** Each fault comes after two steps of the load, and takes no node. */
+    /** Each fault comes after two steps of the load, and the first also takes the tables of a node. */
     @ParameterizedTest
     @EnumSource(names = {"SETS", "ZONES", "WORDS", "HINTED"})
     void aLoadEndsThoughFaultsComeSoonerThanItTakes(Kind kind) {
@@ -914,13 +939,16 @@ class RepairTest {
             search.attempt.suspend();
             search.runUntil(() -> false);
             search.world.peers.forEach(peer -> search.world.restart(search.world.node(peer)));
-            search.group.subList(2, search.group.size()).clear();
+            search.group.subList(3, search.group.size()).clear();
             long saved = search.world.catalog.savedStates();
 
             int faults = 0;
             for (;
                     faults < 100 && search.attempt.progress().phase() != Progress.Phase.SEARCHING || faults == 0;
                     faults++) {
+                if (faults == 1) {
+                    search.world.restart(search.world.node(search.group.getLast()));
+                }
                 search.goOn();
                 search.runUntil(() -> search.world
                                         .coverage

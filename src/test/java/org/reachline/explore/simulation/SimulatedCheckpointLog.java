@@ -31,6 +31,7 @@ final class SimulatedCheckpointLog {
 
     private JsonNode lastManifest = MissingNode.getInstance();
     private String lastManifestName = "";
+    private boolean acknowledged;
     private long lastAttempt;
     private long savedStates;
 
@@ -111,8 +112,10 @@ final class SimulatedCheckpointLog {
                             checkState(attempt == lastAttempt && !refusing, "fenced");
                             requireNoLoss(entry);
                             committed.push(entry);
+                            acknowledged = false;
                             checkState(!world.dropsMessage(), "the answer was lost");
                             newest = files;
+                            acknowledged = true;
                         },
                         action -> world.timeline.after(world.timeline.delayNanos(50), action));
             }
@@ -122,7 +125,10 @@ final class SimulatedCheckpointLog {
     /** Zones become fewer as one takes in others. A checkpoint whose holders were silent is named by the next, and kept. */
     private void requireNoLoss(byte[] entry) {
         byte[] last = committed.peek();
-        if (last == null || CheckpointLog.givesUpEarlier(last) || CheckpointLog.givesUpEarlier(entry)) {
+        if (last == null
+                || !acknowledged
+                || CheckpointLog.givesUpEarlier(last)
+                || CheckpointLog.givesUpEarlier(entry)) {
             return;
         }
         JsonNode pointer = Cbor.read(entry, JsonNode.class);
@@ -134,7 +140,13 @@ final class SimulatedCheckpointLog {
         JsonNode encoding = manifestOf(pointer).get("encoding");
         if (encoding.equals(manifestOf(earlier).get("encoding"))
                 && !world.space.under(((BinaryNode) encoding).binaryValue()).countsZones()
-                && holdersOf(earlier).keySet().stream().allMatch(this::hasCopy)) {
+                && holdersOf(earlier).entrySet().stream()
+                        .allMatch(file -> world.peers.stream()
+                                .filter(peer -> file.getValue().contains(peer.name()))
+                                .anyMatch(peer -> world.node(peer)
+                                        .disk
+                                        .find(file.getKey())
+                                        .isPresent()))) {
             world.breaches.add("the saved states fell from " + earlier.get("states") + " to " + pointer.get("states"));
         }
     }

@@ -429,8 +429,12 @@ final class Attempts {
                 attempt.run.history.interrupt();
             }
             if (kind == FailureBudget.Failure.NODE_LOST || kind == FailureBudget.Failure.INTERRUPTED) {
+                if (!fleet.local && !attempt.guest && !attempt.suspended()) {
+                    attempt.seats()
+                            .forEach(seat ->
+                                    attempt.run.threadsAtFault.put(seat.host().peer(), seat.threads()));
+                }
                 stopKeepingTables(attempt, "stopped");
-                attempt.run.failedLast = true;
             } else {
                 stop(attempt, "stopped");
             }

@@ -248,7 +248,7 @@ final class CoreSharing {
                                                     change.cores(),
                                                     change.demand().coresForMemory(capacity)));
             if (!seats.isEmpty()) {
-                attempts.start(run, SlowSurvivors.addedTo(seats, run, fleet, nowMillis), usable);
+                attempts.start(run, TableHolders.addedTo(seats, run, fleet, nowMillis), usable);
             }
         } else if (attempt.guest) {
             attempt.takeCore(nowMillis);

@@ -146,7 +146,7 @@ final class Placement {
         return ordered;
     }
 
-    private static List<AttemptSeat> seatsOf(Map<WorkerHost, Integer> threads) {
+    static List<AttemptSeat> seatsOf(Map<WorkerHost, Integer> threads) {
         return threads.entrySet().stream()
                 .filter(entry -> entry.getValue() > 0)
                 .map(entry -> new AttemptSeat(entry.getKey(), entry.getValue()))

@@ -1,8 +1,10 @@
 package org.reachline.cluster.schedule;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -65,8 +67,8 @@ final class Run {
     /** Whether those nodes were told to keep the tables of that attempt, and no further one has begun. */
     private boolean keepsTables;
 
-    /** Whether a fault has ended that attempt. Otherwise it may have been ended to leave a node. */
-    boolean failedLast;
+    /** The threads that they had, if a fault has ended that attempt. Otherwise it may have been ended so as to leave some. */
+    final Map<Peer, Integer> threadsAtFault = new HashMap<>();
 
     /** Those of them that had more work than cores at the time. */
     private List<WorkerHost> sharedHosts = List.of();
@@ -131,7 +133,7 @@ final class Run {
     /** Its attempt is ending, and the members keep their tables. */
     void keepTables(Attempt ending) {
         keepsTables = true;
-        failedLast = false;
+
         sharedHosts = ending.hosts().stream()
                 .filter(host -> host.heldCores > host.cores())
                 .toList();
@@ -180,6 +182,7 @@ final class Run {
                     .forEach(node -> fleet.sendOnceThere(node, new LeaderOrder.DropAttempt(task.name(), lastAttempt)));
         }
         keepsTables = false;
+        threadsAtFault.clear();
         return kept;
     }
 

@@ -131,19 +131,47 @@ class SearchUnderChurnTest {
 
     @Test
     void aSurvivorThatIsSlowAtTheFaultKeepsItsPlace() {
-        submit(SimulatedTask.search(0, 1e5, 1_000).withBytesPerState(0));
-        cluster.time.pass(100_000);
+        submitAndFillTwoNodes();
         SimulatedAttempt first = attempt();
         List<SimulatedNode> workers = cluster.nodes.subList(3, 6).stream()
                 .filter(node -> !node.peer.equals(first.seats.getFirst().peer()))
                 .toList();
-        workers.getFirst().measuredSpeed = 0.35;
-        cluster.time.pass(2_000);
+        workers.getFirst().measuredSpeed = 0.2;
+        cluster.time.pass(4_000);
 
         workers.getLast().kill();
 
         assertThat(cluster.time.runUntil(() -> attempt() != first, 30_000)).isTrue();
         assertThat(attempt().spec.members()).extracting(Assignment.Member::peer).contains(workers.getFirst().peer);
+    }
+
+    @Test
+    void aSurvivorKeepsItsPlaceThoughItsCoreIsNowDueToOtherWork() {
+        submitAndFillTwoNodes();
+        SimulatedAttempt first = attempt();
+        cluster.submit(
+                "bob",
+                WITHOUT_CHECKPOINTS,
+                List.of(SimulatedTask.composition(1, 300).expecting(new Estimate(500, 1))));
+        cluster.time.pass(2_000);
+        List<Peer> group = first.seats.stream().map(Assignment.Member::peer).toList();
+        SimulatedNode victim = cluster.nodes.subList(3, 6).stream()
+                .filter(node -> group.contains(node.peer))
+                .filter(node -> !node.peer.equals(attempt().seats.getFirst().peer()))
+                .findFirst()
+                .orElseThrow();
+
+        victim.kill();
+        cluster.time.pass(10_000);
+
+        assertThat(cluster.attempts)
+                .filteredOn(later -> later != first && later.task.equals(first.task))
+                .first()
+                .satisfies(next -> assertThat(next.spec.members())
+                        .extracting(Assignment.Member::peer)
+                        .containsAll(group.stream()
+                                .filter(peer -> !peer.equals(victim.peer))
+                                .toList()));
     }
 
     /** The leader is lost together with the coordinator, so no node reports the group. */
@@ -174,6 +202,15 @@ class SearchUnderChurnTest {
     private void submit(SimulatedTask task) {
         cluster.submit("ann", WITHOUT_CHECKPOINTS, List.of(task.forecast(1)));
         cluster.time.pass(3_000);
+    }
+
+    private void submitAndFillTwoNodes() {
+        submit(SimulatedTask.search(0, 1e5, 1_000).withBytesPerState(10));
+        assertThat(cluster.time.runUntil(
+                        () -> attempt().progress().memoryBytes()
+                                > 2 * lastOwner().memoryBytes(),
+                        600_000))
+                .isTrue();
     }
 
     private void killAndRestart(SimulatedNode node) {

@@ -160,6 +160,8 @@ class RecoveryTest {
     @Test
     void filesOfEarlierAttemptsDoNotPileUp() {
         for (int attempt = 1; attempt <= 6; attempt++) {
+            // What a power cut keeps from being deleted goes with the next checkpoint, and none follows the last.
+            world.delaysDeletions = attempt < 6;
             saveAndLosePower(1);
         }
         assertThat(holders.stream()

@@ -467,11 +467,12 @@ class RepairTest {
         List<Integer> loadedShards = new ArrayList<>();
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
             Search search = new Search(Kind.SHORT_HISTORY, seed, Duration.ofDays(1), MORE_COUNTERS);
+            // This space does not force a new shard function at each move.
+            search.world.space = new SmallSpace(search.world.space.real(), 4, 0, false, (_, _) -> Optional.empty());
             search.runToPart(0.3);
             search.attempt.suspend();
             search.runUntil(() -> false);
-            // This space does not force a new shard function at each move.
-            search.world.space = new SmallSpace(search.world.space.real(), 4, 0, false, (_, _) -> Optional.empty());
+
             search.attempt = search.world.startCalmly(search.group.subList(0, 4), List.of());
             search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.SEARCHING);
             search.world.coverage.reached.clear();
@@ -939,7 +940,7 @@ class RepairTest {
             search.attempt.suspend();
             search.runUntil(() -> false);
             search.world.peers.forEach(peer -> search.world.restart(search.world.node(peer)));
-            search.group.subList(3, search.group.size()).clear();
+            search.group.subList(2, search.group.size()).clear();
             long saved = search.world.catalog.savedStates();
 
             int faults = 0;

@@ -50,6 +50,9 @@ final class SearchSimulation {
     /** Whether an attempt that is started calmly is told to use its whole group. */
     boolean spreads = true;
 
+    /** While this holds, some deletions arrive very late. */
+    boolean delaysDeletions = true;
+
     /** While this holds, half of all bundles of batches are lost. */
     boolean losesBatches;
 

@@ -156,14 +156,17 @@ final class SimulatedFiles implements RunFiles {
         CompletableFuture<Void> done = new CompletableFuture<>();
         if (!node.crashed()) {
             world.node(holder)
-                    .later(world.timeline.delayNanos(world.random.nextInt(40) == 0 ? 4000 : DISK_MILLIS), () -> {
-                        SimulatedDisk disk = world.node(holder).disk;
-                        disk.names().stream().filter(garbage).forEach(name -> {
-                            world.catalog.deleting(name, holder);
-                            disk.delete(name);
-                        });
-                        done.complete(null);
-                    });
+                    .later(
+                            world.timeline.delayNanos(
+                                    world.random.nextInt(40) == 0 && world.delaysDeletions ? 4000 : DISK_MILLIS),
+                            () -> {
+                                SimulatedDisk disk = world.node(holder).disk;
+                                disk.names().stream().filter(garbage).forEach(name -> {
+                                    world.catalog.deleting(name, holder);
+                                    disk.delete(name);
+                                });
+                                done.complete(null);
+                            });
         }
         return done;
     }

@@ -4,6 +4,7 @@ import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.function.BiFunction;
+import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.StateSpace;
 
@@ -25,6 +26,16 @@ final class AlteredShards {
             case Boolean _ when method.getName().equals("equals") -> self == arguments[0];
             case null -> null;
             case Object other -> other;
+        });
+    }
+
+    /** Returns a space that keeps its shard function in every move. */
+    static StateSpace withOneFunction(StateSpace real) {
+        return Reflection.newProxy(StateSpace.class, (self, method, arguments) -> switch (method.getName()) {
+            case "divide" -> Division.even((byte[]) arguments[2]);
+            case "under" -> self;
+            case "equals" -> self == arguments[0];
+            default -> call(real, method, arguments);
         });
     }
 

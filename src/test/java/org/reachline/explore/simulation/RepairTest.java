@@ -467,8 +467,8 @@ class RepairTest {
         List<Integer> loadedShards = new ArrayList<>();
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
             Search search = new Search(Kind.SHORT_HISTORY, seed, Duration.ofDays(1), MORE_COUNTERS);
-            // This space does not force a new shard function at each move.
-            search.world.space = new SmallSpace(search.world.space.real(), 4, 0, false, (_, _) -> Optional.empty());
+            search.world.space = new SmallSpace(
+                    AlteredShards.withOneFunction(search.world.space.real()), 4, 0, false, (_, _) -> Optional.empty());
             search.runToPart(0.3);
             search.attempt.suspend();
             search.runUntil(() -> false);

@@ -24,7 +24,7 @@ import org.reachline.testing.RecordShapes;
 final class FormatVersionsTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            cluster.protocol.Protocols.MESSAGES | 2 1f8c268cdf6e | cluster.protocol.Packet cluster.protocol.SessionMessage cluster.protocol.TaskEnding \
+            cluster.protocol.Protocols.MESSAGES | 2 d3aeb03b33a2 | cluster.protocol.Packet cluster.protocol.SessionMessage cluster.protocol.TaskEnding \
                 cluster.protocol.JobOutline cluster.protocol.PackedSources$Contents cluster.node.ClientRequest cluster.node.Response \
                 cluster.export.StretchRequest$Relayed check.Answer check.Result decide.Decisions decide.Question model.language.ParsedModel \
                 explore.message.Envelope explore.message.Inventory explore.message.Sweep explore.node.CopiedFiles$Request \

@@ -369,7 +369,7 @@ final class Checkpoints {
     private void write(CheckpointId id, String name, Manifest manifest, List<Peer> targets) {
         committing = true;
         RunFiles files = session.files();
-        int copies = CopyCount.ofManifest(workers.get());
+        int copies = CopyCount.ofManifest(workers.get(), manifest.busyNanos(), expectsSeveralLosses());
         List<Pointer.Stranded> ahead = stranded.stream()
                 .filter(one -> one.pointer().states() >= manifest.states())
                 .toList();

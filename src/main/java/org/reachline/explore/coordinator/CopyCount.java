@@ -17,19 +17,26 @@ final class CopyCount {
     /** A smaller group that loses two nodes at once has lost most of its tables too. */
     private static final int LEAST_NODES_FOR_MOST = 5;
 
-    private static final long LEAST_NANOS_FOR_MOST = TimeUnit.MINUTES.toNanos(3);
+    // For how long each owner must have worked.
+    private static final long LEAST_NANOS_FOR_STATES = TimeUnit.MINUTES.toNanos(3);
+    private static final long LEAST_NANOS_FOR_MANIFEST = TimeUnit.SECONDS.toNanos(10);
 
     private CopyCount() {}
 
     /** Nothing can be loaded without the manifest, and it is small. */
-    static int ofManifest(List<SearchParty> owners) {
-        return SearchParty.nodesOf(owners).size() >= LEAST_NODES_FOR_MOST ? MOST : USUAL;
+    static int ofManifest(List<SearchParty> owners, long busyNanos, boolean losesSeveralNodes) {
+        return of(owners, losesSeveralNodes || busyNanos >= LEAST_NANOS_FOR_MANIFEST * owners.size());
     }
 
     static int ofStates(StateSpace space, List<SearchParty> owners, long busyNanos, boolean losesSeveralNodes) {
-        return !space.refiresFromTables() && (losesSeveralNodes || busyNanos / owners.size() >= LEAST_NANOS_FOR_MOST)
-                ? ofManifest(owners)
-                : USUAL;
+        return of(
+                owners,
+                !space.refiresFromTables()
+                        && (losesSeveralNodes || busyNanos >= LEAST_NANOS_FOR_STATES * owners.size()));
+    }
+
+    private static int of(List<SearchParty> owners, boolean worthMore) {
+        return worthMore && SearchParty.nodesOf(owners).size() >= LEAST_NODES_FOR_MOST ? MOST : USUAL;
     }
 
     /** Whether a checkpoint was saved with the most copies. */

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A system runs as 4diac deploys it, and a folder leaves no part of one unchecked. */
 class BlockSystemsTest {
@@ -154,6 +155,33 @@ class BlockSystemsTest {
 
         assertThat(commands.holds("AX Plant.A.one.N == 9", system(first, step("two"), new BlockXml(""), "")))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 24})
+    void aFaultInOneOrderOfTheStartHidesNoOther(int bystanders) throws IOException {
+        new BlockXml("Calc")
+                .in("GO", "SET")
+                .out("DONE")
+                .vars("Output", "N INT", "D INT")
+                .on("GO", "N := 10 / D;")
+                .on("SET", "D := 2;")
+                .write(project, "fbt");
+        BlockXml top = new BlockXml("Top")
+                .in("REQ")
+                .block("first", "E_RESTART")
+                .block("second", "E_RESTART")
+                .block("c", "Calc")
+                .wire("Event", "first.COLD c.GO", "second.COLD c.SET");
+        for (int number = 0; number < bystanders; number++) {
+            top.block("r" + number, "E_RESTART")
+                    .block("s" + number, "E_SPLIT_2")
+                    .wire("Event", "r%1$s.COLD s%1$s.EI".formatted(number));
+        }
+        Path file = top.write(project, "fbt");
+
+        assertThat(commands.holds("EX Top.c.N == 5", file)).isTrue();
+        assertThat(commands.check(1, file)).contains("no_division_by_zero");
     }
 
     private Path racingRestarts(int count) throws IOException {

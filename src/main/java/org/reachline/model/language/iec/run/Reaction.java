@@ -75,6 +75,16 @@ public final class Reaction {
         }
     }
 
+    /** Makes further deliveries that are no part of what the reaction has done. */
+    void afterFault(Runnable trial) {
+        Set<Ecc.EccTransition> reallyTaken = Set.copyOf(taken);
+        Set<Block> reallyCancelled = Set.copyOf(timers.cancelled);
+        story.end();
+        trial.run();
+        taken.retainAll(reallyTaken);
+        timers.cancelled.retainAll(reallyCancelled);
+    }
+
     int waiting() {
         return queue.size();
     }

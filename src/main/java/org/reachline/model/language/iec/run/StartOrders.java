@@ -18,6 +18,7 @@ import org.reachline.model.language.iec.network.ControllerInterface;
 import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.CellStore;
+import org.reachline.model.language.iec.st.RuntimeFault;
 
 /**
  * The orders of a start's events that can make a difference. They are queued at once, so the queue is worked off in rounds, and in each
@@ -122,7 +123,13 @@ final class StartOrders {
             if (origin.round() != round.number) {
                 round = new Round(origin.round());
             }
-            round.deliver(origin.event(), reaction, store);
+            try {
+                round.deliver(origin.event(), reaction, store);
+            } catch (RuntimeFault fault) {
+                Round last = round;
+                reaction.afterFault(() -> last.runOut(origin.event(), origins, reaction, store));
+                throw fault;
+            }
             fill(origins, reaction, new Origin(origin.event(), origin.round() + 1));
         }
     }
@@ -157,6 +164,20 @@ final class StartOrders {
                     && part != null
                     && reaction.sent.stream().skip(sent).anyMatch(boundary.eventsOut::containsKey)) {
                 use(part, event, true);
+            }
+        }
+
+        /** In another order the rest of the round comes before a fault, so its races count too. Any two faults race. */
+        void runOut(int faulting, Queue<Origin> origins, Reaction reaction, CellStore store) {
+            use(RuntimeFault.class, faulting, true);
+            for (Origin origin : origins) {
+                if (origin.round() == number) {
+                    try {
+                        deliver(origin.event(), reaction, store);
+                    } catch (RuntimeFault _) {
+                        use(RuntimeFault.class, origin.event(), true);
+                    }
+                }
             }
         }
 

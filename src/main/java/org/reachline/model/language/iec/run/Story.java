@@ -15,6 +15,7 @@ final class Story {
     private @Nullable Block moving;
 
     private boolean cut;
+    private boolean ended;
 
     /** The event is the one that starts the block, if this is its first move. */
     void move(Block block, @Nullable Event event, String source, String target) {
@@ -32,7 +33,15 @@ final class Story {
         moving = null;
     }
 
+    /** Nothing further is told. */
+    void end() {
+        ended = true;
+    }
+
     private void append(Supplier<String> part) {
+        if (ended) {
+            return;
+        }
         cut |= text.length() > LONGEST;
         if (!cut) {
             text.append(part.get());

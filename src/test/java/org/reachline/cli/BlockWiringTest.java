@@ -73,6 +73,21 @@ class BlockWiringTest {
     }
 
     @Test
+    void neitherClockOfATimerThatRunsTwiceIsCalledRunning() throws IOException {
+        Path file = new BlockXml("Top")
+                .in("REQ")
+                .block("w", "E_RDELAY", "DT=T#20ms")
+                .block("a", "E_SPLIT_2")
+                .wire("Event", "REQ a.EI", "a.EO1 w.START", "a.EO2 w.START")
+                .write(folder, "fbt");
+        BlockCommands twice = new BlockCommands(folder);
+
+        assertThat(twice.holds("EF (Top.w.running_first and Top.w.running_second)", file))
+                .isTrue();
+        var _ = twice.run("query", file, "EF Top.w.running").expect(2);
+    }
+
+    @Test
     void anOptionThatWouldBeDroppedIsRefused() throws IOException {
         Path top = new BlockXml("Top").in("INIT").block("a", "Part").write(folder, "fbt");
         Path model = Files.writeString(

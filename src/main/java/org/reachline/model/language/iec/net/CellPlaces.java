@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.SpreadVariable;
 import org.reachline.model.language.iec.network.Ecc;
@@ -37,6 +39,9 @@ final class CellPlaces {
     private final Map<Cell, List<StValue>> values;
     private final Map<Cell, Map<StValue, Holding>> holdings = new HashMap<>();
 
+    /** The timers that use their second clock. */
+    private final Set<String> twiceRunning;
+
     /** The transitions that need a cell emptied, or filled from another. */
     private final SetMultimap<Cell, Name> clearing = LinkedHashMultimap.create();
 
@@ -49,6 +54,10 @@ final class CellPlaces {
     CellPlaces(NetMembers net, Map<Cell, List<StValue>> values, Map<Cell, Ecc> charts, Map<Cell, String> names) {
         this.net = net;
         this.values = values;
+        twiceRunning = values.keySet().stream()
+                .filter(cell -> cell.kind == Cell.Kind.TIMER && cell.isDormant)
+                .map(cell -> cell.name)
+                .collect(Collectors.toSet());
         values.forEach((cell, held) -> holdings.put(cell, declare(cell, held, charts, names.get(cell))));
     }
 
@@ -84,7 +93,7 @@ final class CellPlaces {
                     value.equals(StValue.ZERO)
                             ? net.auxiliary()
                             : net.name(
-                                    (cell.name.isEmpty() ? "" : cell.name + ".") + "running"
+                                    (cell.name.isEmpty() ? "" : cell.name + ".") + "running" + clockOf(cell)
                                             + (held.size() > 2 ? "_" + cell.type.spell(value) : ""),
                                     cell.location);
                 default ->
@@ -93,6 +102,11 @@ final class CellPlaces {
             places.put(value, new Holding(net.place(name, value.equals(cell.initial) ? 1 : 0), 1, true));
         }
         return places;
+    }
+
+    /** Neither of a timer's two clocks tells alone whether it runs, so neither has the plain name. */
+    private String clockOf(Cell clock) {
+        return clock.isDormant ? "_second" : twiceRunning.contains(clock.name) ? "_first" : "";
     }
 
     static long number(StValue known) {

@@ -131,16 +131,19 @@ final class ControllerLimits {
         }
     }
 
-    /** An input that is gone may live on under a new name, and must then keep its values. */
+    /** An input that is gone may live on under any of the new names, so each must keep its values. */
     private void compareReplacedInputs(Succession one) {
         MapDifference<String, Cell.Range> inputs =
                 Maps.difference(rangesOfInputs(one.before()), rangesOfInputs(one.after()));
         Collection<Cell.Range> added = inputs.entriesOnlyOnRight().values();
         inputs.entriesOnlyOnLeft().forEach((input, was) -> {
-            if (!added.isEmpty() && added.stream().noneMatch(is -> encloses(is, was))) {
+            if (added.stream().anyMatch(is -> !encloses(is, was))) {
                 String name = one.prefix() + input;
                 losses.add(new Loss(
-                        "input " + name + " is gone, and no new input takes all its values", name, one.where(), null));
+                        "input " + name + " is gone, and a new input lacks some of its values",
+                        name,
+                        one.where(),
+                        null));
             }
         });
     }

@@ -119,7 +119,28 @@ final class ControllersAloneTest extends WithGate {
         assertThat(weakened(old, renamed.withBlockOptions(List.of("range L=0..2"))))
                 .singleElement()
                 .asString()
-                .contains("K is gone, and no new input takes all its values");
+                .contains("K is gone, and a new input lacks some of its values");
+    }
+
+    @Test
+    void aWideNewInputDoesNotCoverANarrowedOne() {
+        String two = INPUT.replace("<VarDeclaration", "<VarDeclaration Name=\"J\" Type=\"INT\"/><VarDeclaration");
+        Sources old = files("Logic.fbt", LOGIC.formatted("", two, ""));
+        Sources renamed = files(
+                "Logic.fbt", LOGIC.formatted("", two.replace("\"K\"", "\"M\"").replace("\"J\"", "\"X\""), ""));
+
+        assertThat(weakened(
+                        old.withBlockOptions(List.of("range K=0..3", "range J=0..3")),
+                        renamed.withBlockOptions(List.of("range M=0..2", "range X=0..3"))))
+                .anyMatch(loss -> loss.contains("K is gone"));
+    }
+
+    @Test
+    void aRevisionMayDropAnInputForWhichTheOldModelHasItsOwnRange() {
+        Sources old = files("Logic.fbt", LOGIC.formatted("", INPUT, "")).withBlockOptions(List.of("range K=0..3"));
+
+        assertThat(weakened(old, files("Logic.fbt", LOGIC.formatted("", "", ""))))
+                .isEmpty();
     }
 
     @Test

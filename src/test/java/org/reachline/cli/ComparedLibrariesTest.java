@@ -73,12 +73,15 @@ final class ComparedLibrariesTest {
             new/plc        | new/types      | old/control    | old/types      | new/types      | old/types
             new/plc/line   | new/types      | old/plc        | old/types      | new/types      | old/types
             new/plc/line   | new/types      | old/plc        | old/types      | old/types      | new/types
-            new/plc/line   | new/types      | old/plc        | old/types      | new            | old
+            new/plc/line   | new/types      | old/plc        | old/types      | new            | old/types
             new/plc/line   | new/lib/types  | old/plc        | old/lib/types  | new/lib/types  | old/lib/types
             new            | new/types      | old/plc        | old/types      | new/types      | old/types
             new/plc/line   | new/types      | old/plc        | old/blocks     | new/types      | old/blocks
             work/plc/line  | work/types     | work/old/plc   | work/old/types | work/types     | work/old/types
             work/plc/line  | work/types     | work/old/plc   | work/old/types | work/old/types | work/types
+            new/control    | new/types/sub  | old/plc        | old/types      | new/types      | old/types
+            new/control    | new/types      | old/plc        | old/a/b/blocks | new/types      | old/a/b/blocks
+            work/next/plc  | work/next/types| work           | work/types     | work/next/types| work/types
             new/plc        | new/types      | old/plc        | good/types     | good/types     | new/types
             """)
     void typesThatCannotBeToldApartAreRefused(
@@ -187,6 +190,45 @@ final class ComparedLibrariesTest {
                                 "--against=" + writeModel("old"),
                                 "--library=" + folder.resolve("new/cell/types")))
                 .contains("NEW: Line.fits");
+    }
+
+    @Test
+    void aTypeThatAMovedRevisionAddsHidesNoneOfTheOldModel() throws IOException {
+        writeType("vendor", 3);
+        writeType("new/types", 6);
+        Files.createDirectories(folder.resolve("old/types"));
+
+        assertThat(compare(2, "new/control", "old/plc", "new/types vendor")).contains("cannot tell");
+        assertThat(compare(1, "new/control", "old/plc", "new/types old/types vendor"))
+                .contains("NEW: Line.fits");
+    }
+
+    @Test
+    void aSharedLibraryMayOverrideAnother() throws IOException {
+        writeType("patched", 3);
+        writeType("vendor", 6);
+
+        assertThat(compare(0, "new", "old", "patched vendor"))
+                .contains("nothing new")
+                .doesNotContain("Line.fits");
+    }
+
+    @Test
+    void aSecondRevisionCannotHideTheOldModelsTypes() throws IOException {
+        writeType("old/cell/types", 3);
+        writeType("new/cell/types", 6);
+        writeType("vendor", 6);
+
+        assertThat(new BlockCommands(folder)
+                        .check(
+                                2,
+                                writeModel("new"),
+                                writeModel("old/cell"),
+                                "--new-only",
+                                "--against=" + writeModel("old"),
+                                "--library=" + folder.resolve("new"),
+                                "--library=" + folder.resolve("vendor")))
+                .contains("in a command of its own");
     }
 
     private void link(String name, String target) throws IOException {

@@ -147,10 +147,7 @@ public final class Revisions {
         }
         checkArgument(only.isEmpty(), "--against needs every requirement of both models, so it refuses --only");
         checkArgument(!sweeps(), "--against takes one value for each constant of --set");
-        ComparedLibraries libraries = new ComparedLibraries(against, blocks.libraries());
-        // Types that cannot be told apart are refused before anything is checked.
-        revisions.forEach(libraries::ofRevision);
-        Sources files = libraries.collectOld(revisions);
+        Sources files = new ComparedLibraries(against, blocks.libraries()).collectOld(revisions);
         Sources old = OldModel.askedLike(complete(files, constants.values(), null), files);
         var _ = ModelReader.parse(old);
         return old;

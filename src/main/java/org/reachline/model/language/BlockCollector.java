@@ -82,7 +82,13 @@ final class BlockCollector {
         if (links.containsKey(BlockFiles.linkOfConstants(root, 0))) {
             return;
         }
-        List<Path> files = search.constantFiles(root);
+        List<Path> files;
+        try {
+            files = search.constantFiles(root);
+        } catch (IOException e) {
+            links.put(BlockFiles.linkOfConstants(root, 0), ImportPaths.FAULT + e.getMessage());
+            return;
+        }
         for (String imported : NameScope.of(root).importedWhole()) {
             if (!files.isEmpty()
                     && search.finds(imported, Path.of(root.location().file()))) {

@@ -118,10 +118,7 @@ final class BlockFiles implements TypeFiles {
     @Override
     public Optional<XmlNode> typeOf(XmlNode user) {
         String linked = sources.links().get(linkOf(user));
-        if (linked != null && linked.startsWith(ImportPaths.FAULT)) {
-            throw user.error(
-                    "cannot read the type " + user.get("Type") + ": " + linked.substring(ImportPaths.FAULT.length()));
-        }
+        requireSound(linked, user, "the type " + user.get("Type"));
         String type = StLexer.simpleName(user.get("Type"));
         if (type.isEmpty()) {
             return Optional.empty();
@@ -145,7 +142,14 @@ final class BlockFiles implements TypeFiles {
                 .mapToObj(number -> sources.links().get(linkOfConstants(user, number)))
                 .takeWhile(Objects::nonNull)
                 .toList();
+        linked.forEach(link -> requireSound(link, user, "the global constants"));
         return rootsOf((linked.isEmpty() ? named(BlockTypeSearch.CONSTANTS) : linked).stream());
+    }
+
+    private static void requireSound(@Nullable String link, XmlNode user, String what) {
+        if (link != null && link.startsWith(ImportPaths.FAULT)) {
+            throw user.error("cannot read " + what + ": " + link.substring(ImportPaths.FAULT.length()));
+        }
     }
 
     @Override

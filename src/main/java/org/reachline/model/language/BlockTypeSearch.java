@@ -6,6 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,11 +17,13 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
@@ -53,12 +56,14 @@ final class BlockTypeSearch {
     private final Map<Path, ListMultimap<String, Path>> beside = new HashMap<>();
     private final Map<Path, Optional<XmlNode>> roots = new HashMap<>();
     private final Map<List<Path>, Boolean> alike = new HashMap<>();
+    private final TypeRivals rivals;
     private int nesting;
 
     /** The files in each place to look, by their types' names. */
     private final List<Supplier<ListMultimap<String, Path>>> places = new ArrayList<>();
 
     BlockTypeSearch(Path controller, Libraries libraries) {
+        rivals = new TypeRivals(libraries);
         places.add(() -> filesBeside(controller));
         libraries
                 .folders()
@@ -86,12 +91,9 @@ final class BlockTypeSearch {
                 .distinct()
                 .toList();
         // The package of a damaged file is not known. Reading it will say what is wrong.
-        List<Path> meant = scope.meant(
-                user.get("Type"),
-                namesakes,
-                file -> rootOf(file)
-                        .map(root -> NameScope.of(root).qualify(name))
-                        .orElse(""));
+        Function<Path, String> qualified = file ->
+                rootOf(file).map(root -> NameScope.of(root).qualify(name)).orElse("");
+        List<Path> meant = scope.meant(user.get("Type"), namesakes, qualified);
         boolean inOnePackage = meant.stream()
                         .map(file -> rootOf(file).map(root -> NameScope.of(root).own()))
                         .distinct()
@@ -109,7 +111,46 @@ final class BlockTypeSearch {
                         .formatted(best.getFirst(), other));
             }
         }
+        for (Path file : best) {
+            requireUnrivalled(
+                    name,
+                    file,
+                    from,
+                    rival -> mayDefine(rival.toString(), user)
+                            && !(isBuiltIn(file) && isBuiltIn(rival))
+                            && (rootOf(rival).isEmpty()
+                                    || !scope.meant(user.get("Type"), List.of(rival), qualified)
+                                            .isEmpty()));
+        }
         return best.stream().findFirst();
+    }
+
+    /** A file beside its user belongs to the same model, unless the user is one of several copies. */
+    private void requireUnrivalled(String name, Path file, Path user, Predicate<Path> wanted) throws IOException {
+        if (rivals.isOwn(file)) {
+            return;
+        }
+        List<ListMultimap<String, Path>> searched =
+                places.stream().map(Supplier::get).toList();
+        if (folderOf(file).equals(folderOf(user))
+                && typeNamedBy(user.toString()).stream()
+                        .allMatch(type ->
+                                rivals.of(type, user, _ -> true, searched).isEmpty())) {
+            return;
+        }
+        List<Path> found = rivals.of(name, file, wanted, searched);
+        if (found.isEmpty() && BuiltInTypes.has(name) && !isBuiltIn(file) && rivals.isOthers(file)) {
+            throw new IOException(
+                    "cannot tell whether this model takes the built-in one or %s; put the right file beside the controller"
+                            .formatted(file));
+        }
+        for (Path rival : found) {
+            if (TypeRivals.differ(file, rival)) {
+                throw new IOException(
+                        "cannot tell whether this model takes it from %s or from %s; give each model's own folder with --library, or put the right file beside the controller"
+                                .formatted(folderOf(file), folderOf(rival)));
+            }
+        }
     }
 
     /** Returns the elements of a file that name a type. */
@@ -174,7 +215,7 @@ final class BlockTypeSearch {
      * Returns the files of constants that declare a word of the file with this root. Of the files of one package and group, only
      * those count that would be taken for a type.
      */
-    List<Path> constantFiles(XmlNode root) {
+    List<Path> constantFiles(XmlNode root) throws IOException {
         Path user = Path.of(root.location().file());
         Set<String> names = root.subtree()
                 .flatMap(BlockTypeSearch::texts)
@@ -186,11 +227,26 @@ final class BlockTypeSearch {
                 .flatMap(place -> place.get(CONSTANTS).stream())
                 .forEach(file -> rootOf(file)
                         .ifPresent(found -> groups.put(NameScope.of(found).qualify(found.get("Name")), file)));
-        return groups.asMap().values().stream()
+        List<Path> files = groups.asMap().values().stream()
                 .flatMap(group -> best(CONSTANTS, group::contains, user).stream())
-                .filter(file -> rootOf(file).orElseThrow().within("GlobalConstants", "VarDeclaration").stream()
-                        .anyMatch(constant -> names.contains(StLexer.upper(constant.get("Name")))))
+                .filter(file -> !Collections.disjoint(constantsOf(file), names))
                 .toList();
+        for (Path file : files) {
+            Set<String> used = Sets.intersection(constantsOf(file), names);
+            requireUnrivalled(
+                    CONSTANTS,
+                    file,
+                    user,
+                    rival -> !files.contains(rival) && !Collections.disjoint(constantsOf(rival), used));
+        }
+        return files;
+    }
+
+    private Set<String> constantsOf(Path file) {
+        return rootOf(file).stream()
+                .flatMap(root -> root.within("GlobalConstants", "VarDeclaration").stream())
+                .map(constant -> StLexer.upper(constant.get("Name")))
+                .collect(Collectors.toSet());
     }
 
     /** Whether some file is of a package, or is a group of constants, with this full name. */
@@ -267,8 +323,8 @@ final class BlockTypeSearch {
     }
 
     /** Returns the files of types and constants in a folder and its subfolders, as far as a controller's own are searched. */
-    static List<Path> filesBelow(Path folder) {
-        return List.copyOf(list(folder, DEEPEST, MOST_OWN_ENTRIES, _ -> false).values());
+    static ListMultimap<String, Path> filesBelow(Path folder, Predicate<Path> skipped) {
+        return list(folder, DEEPEST, MOST_OWN_ENTRIES, skipped);
     }
 
     /** It passes over what is hidden or cannot be read. */

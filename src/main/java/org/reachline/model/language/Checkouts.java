@@ -69,6 +69,26 @@ record Checkouts(Path own, Path other) {
         return path.startsWith(other) && !(path.startsWith(own) && own.startsWith(other));
     }
 
+    /** Returns 1 for a path that shares more folders with this checkout than with the other, -1 for one that shares fewer, and else 0. */
+    int sideOf(Path path) {
+        return spellings(path)
+                .mapToInt(spelling -> Integer.compare(
+                        around(own, spelling).getNameCount(),
+                        around(other, spelling).getNameCount()))
+                .filter(side -> side != 0)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Returns the innermost folder that holds both checkouts. */
+    Path fork() {
+        return around(own, other);
+    }
+
+    private static Path around(Path folder, Path path) {
+        return upFrom(folder).filter(path::startsWith).findFirst().orElseGet(() -> requireNonNull(folder.getRoot()));
+    }
+
     /** Returns the same place in this checkout, for one in the other. */
     Path ownCopyOf(Path position) {
         return own.resolve(other.relativize(position));

@@ -9,21 +9,16 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Gives an old model and each revision their own libraries, by the rule in docs/comparing.md. Its methods throw {@link
- * IllegalArgumentException} where that does not decide. Thread-safe.
+ * Gives an old model and each revision their own libraries, by the rule in docs/comparing.md. Immutable.
  */
 public final class ComparedLibraries {
     private final Path old;
     private final List<Path> given;
-    private final Map<Path, LibraryRivals> rivals = new ConcurrentHashMap<>();
 
     public ComparedLibraries(Path old, List<Path> given) {
         this.old = old;
@@ -35,27 +30,38 @@ public final class ComparedLibraries {
         return librariesOf(revision, checkouts, Set.of(checkouts.other()));
     }
 
-    /** The old model is checked once for all its revisions, so each of them must give it the same files. */
+    /** The old model is checked once for all its revisions, so each of them must give it the same files. Throws {@link IllegalArgumentException} if not. */
     public Sources collectOld(List<Path> revisions) {
         Set<Path> others = revisions.stream()
                 .map(revision -> Checkouts.of(old, revision))
                 .filter(Checkouts::areApart)
                 .map(Checkouts::other)
                 .collect(toImmutableSet());
-        Map<Libraries, Path> readings = new LinkedHashMap<>();
-        revisions.forEach(
-                revision -> readings.putIfAbsent(librariesOf(old, Checkouts.of(old, revision), others), revision));
-        Sources first =
-                Sources.collect(old, readings.keySet().stream().findFirst().orElse(new Libraries(given)));
-        readings.entrySet().stream()
-                .skip(1)
-                .forEach(reading -> checkArgument(
-                        contents(Sources.collect(old, reading.getKey())).equals(contents(first)),
-                        "--library gives %s other types beside %s than beside %s; compare each of the two in a command of its own",
-                        old,
-                        reading.getValue(),
-                        revisions.getFirst()));
+        if (revisions.isEmpty()) {
+            return Sources.collect(old, new Libraries(given));
+        }
+        Sources first = Sources.collect(old, librariesOf(old, Checkouts.of(old, revisions.getFirst()), others));
+        if (revisions.size() == 1 || first.files().keySet().stream().allMatch(file -> file.endsWith(".tnces"))) {
+            return first;
+        }
+        for (Path revision : revisions) {
+            Checkouts pair = Checkouts.of(old, revision);
+            checkArgument(
+                    contents(Sources.collect(old, librariesOf(old, pair, others)))
+                                    .equals(contents(first))
+                            && !areHidden(librariesOf(old, pair, Set.of(pair.other())), first),
+                    "%s gets other types beside %s than beside the other revisions; compare that one in a command of its own",
+                    old,
+                    revision);
+        }
         return first;
+    }
+
+    /** Whether further revisions hide the types that the old model would get from these libraries, if those leave no doubt. */
+    private boolean areHidden(Libraries alone, Sources read) {
+        Sources own = Sources.collectUpToFault(old, alone);
+        return own.links().values().stream().noneMatch(link -> link.startsWith(ImportPaths.FAULT))
+                && !contents(own).equals(contents(read));
     }
 
     private static Multiset<ByteBuffer> contents(Sources model) {
@@ -65,33 +71,24 @@ public final class ComparedLibraries {
 
     private Libraries librariesOf(Path model, Checkouts checkouts, Set<Path> others) {
         if (!checkouts.areApart()) {
-            return new Libraries(given, List.of(), checkouts.own(), others);
+            return new Libraries(given, List.of(), checkouts.own(), checkouts.other(), others);
         }
         List<Path> meant =
                 given.stream().map(library -> ownCopyOr(library, checkouts)).toList();
         List<Path> folders = new ArrayList<>();
         List<Path> borrowed = new ArrayList<>();
         for (Path library : meant) {
-            Optional<Path> position = checkouts.positionOf(library);
-            if (position.isEmpty()) {
-                List<Path> near = rivalsOf(library, model);
-                requireChoice(model, library, near, meant);
-                (near.isEmpty() ? folders : borrowed).add(library);
-            } else if (checkouts.isOthers(position.get())) {
-                List<Path> near = rivalsOf(library, model);
-                if (near.stream().noneMatch(rival -> rival.startsWith(checkouts.own()))) {
-                    requireChoice(model, library, near, meant);
-                }
-                borrowed.add(library);
-            } else {
-                folders.add(library);
-            }
+            boolean isBorrowed = checkouts
+                    .positionOf(library)
+                    .map(checkouts::isOthers)
+                    .orElseGet(() -> meant.stream().anyMatch(rival -> replaces(rival, library, checkouts)));
+            (isBorrowed ? borrowed : folders).add(library);
         }
         // A library around this checkout may also hold what both share.
         given.stream()
                 .filter(library -> !meant.contains(library) && checkouts.own().startsWith(Checkouts.real(library)))
                 .forEach(borrowed::add);
-        return new Libraries(folders, borrowed, checkouts.own(), others);
+        return new Libraries(folders, borrowed, checkouts.own(), checkouts.other(), others);
     }
 
     private static Path ownCopyOr(Path library, Checkouts checkouts) {
@@ -103,17 +100,15 @@ public final class ComparedLibraries {
                 .orElse(library);
     }
 
-    private List<Path> rivalsOf(Path library, Path model) {
-        return rivals.computeIfAbsent(library, LibraryRivals::new).near(model);
-    }
-
-    /** The user chooses a rival of a library by giving it too. */
-    private static void requireChoice(Path model, Path library, List<Path> rivals, List<Path> meant) {
-        List<Path> chosen = meant.stream().map(Checkouts::real).toList();
-        if (!rivals.isEmpty() && rivals.stream().map(Checkouts::real).noneMatch(chosen::contains)) {
-            throw new IllegalArgumentException(
-                    "cannot tell whether %s takes its types from %s or from %s; give the latter with --library too if it comes first, or else move it away"
-                            .formatted(model, library, rivals.getFirst()));
+    /** Whether the user has given a model's own version of a library that lies outside both checkouts. */
+    private static boolean replaces(Path rival, Path library, Checkouts checkouts) {
+        int side = checkouts.sideOf(library);
+        int rivalSide = checkouts.sideOf(rival);
+        if (rivalSide <= side) {
+            return false;
         }
+        boolean areCounterparts = Objects.equals(rival.getFileName(), library.getFileName())
+                || (rivalSide > 0 && checkouts.positionOf(rival).isEmpty());
+        return (side < 0 && areCounterparts) || (rivalSide > 0 && TypeRivals.disagree(rival, library));
     }
 }

@@ -10,11 +10,12 @@ import java.util.function.Predicate;
  *
  * @param borrowed the folders that are searched last, after all of its checkout
  * @param checkout its own, as a real path
- * @param others the checkouts of the models that it is compared with
+ * @param other that of the model that it is compared with, or else its own
+ * @param others the checkouts that it does not search
  */
-public record Libraries(List<Path> folders, List<Path> borrowed, Path checkout, Set<Path> others) {
+public record Libraries(List<Path> folders, List<Path> borrowed, Path checkout, Path other, Set<Path> others) {
     public Libraries(List<Path> folders) {
-        this(folders, List.of(), Path.of(""), Set.of());
+        this(folders, List.of(), Path.of(""), Path.of(""), Set.of());
     }
 
     /** Returns a test for the files and folders below some folder that lie in another checkout. A controller that two models share hides none. */

@@ -176,8 +176,8 @@ final class GrowingSlice {
     /** Adds a limit, a station or more zones, and returns whether it has found any to add. */
     private boolean refine(LateMarking late, long time) {
         Holdups holdups = new Holdups(late, goal.steps.transitions().get(late.mode), goal.states.apply(late.mode));
-        hasCompetitors |=
-                !without(holdups.competitors(), union(slice, goal.barred)).isEmpty();
+        boolean lacksCompetitors = !without(holdups.competitors(), union(slice, goal.barred)).isEmpty();
+ hasCompetitors |= lacksCompetitors;
         List<BitSet> lacking = new ArrayList<>();
         List<StayProofs.Attempt> hopeless = new ArrayList<>();
         for (Holdups.Holdup holdup : holdups.all()) {
@@ -205,7 +205,7 @@ final class GrowingSlice {
                 && holdups.all().isEmpty()
                 && holdups.competitors().isEmpty()
                 && without(behindLimits, slice).isEmpty();
-        if (rests || !hopeless.isEmpty()) {
+        if (rests || (!hopeless.isEmpty() && !lacksCompetitors)) {
             isHopeless = true;
             restingMode =
                     hopeless.stream().allMatch(attempt -> attempt.restingModes().contains(late.mode))
@@ -213,7 +213,7 @@ final class GrowingSlice {
                             : NONE;
             return false;
         }
-        return lacking.size() == holdups.all().size()
+        return lacking.size() + hopeless.size() == holdups.all().size()
                 && (limitTurns(holdups, late)
                         || grow(holdups.competitors())
                         || grow(behindLimits)

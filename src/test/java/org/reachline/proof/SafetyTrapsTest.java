@@ -31,14 +31,14 @@ class SafetyTrapsTest {
 
     @Test
     void aSwitchOpensIfOneOfItsAlternativesDoes() {
-        ladder.compare(TRAYS + """
+        Board board = LadderRuns.climbWithoutRefuting(ModelReader.parse(Models.sources(TRAYS + """
                 initial Line
                 configuration Line { instance tray[1..3] : Tray(0)  instance tray[4] : Tray(1) }
                 configuration Mopping { instance tray : Tray(0) }
                 switch mop : Line -> Mopping when any k in 1..4 : tray[k].wet
-                """, "");
+                """)));
 
-        assertThat(ladder.failing.count("NeverEntered")).isEqualTo(2);
+        assertThat(board.isNeverEntered(1)).isFalse();
     }
 
     @Test

@@ -42,8 +42,14 @@ final class BottomProofs {
 
     private static final Logger LOG = LoggerFactory.getLogger(BottomProofs.class);
 
-    /** In the units of a {@link SolverMeter}, for each move that a pass gives to a slice. */
-    private static final int WORK_PER_MOVE = 100;
+    /** In the units of a {@link SolverMeter}, for each unlike mode and each move that a pass gives to a slice. */
+    private static final int WORK_PER_MOVE = 25;
+
+    /** A line gets the budget of so many modes at least. It gets no more for deadlocks alone, which one station mostly rules out. */
+    private static final int FEW_MODES = 8;
+
+    /** Half a minute. A proof that works takes far less, and the covers need the time. */
+    private static final long MOST_WORK = 300_000_000;
 
     private final Board board;
     private final StationLine line;
@@ -53,6 +59,9 @@ final class BottomProofs {
 
     /** A line on which a further try would show nothing new. */
     private @Nullable FlatLine tried;
+
+    /** The largest budget that has been too small. */
+    private long spentInVain;
 
     /** From each state with the premise, some path has one of the steps, or a state with the end. Each has an entry for each mode. */
     private record Aim(PathGoal goal, List<TokenCondition> premise, Fires steps, List<TokenCondition> end) {}
@@ -93,8 +102,15 @@ final class BottomProofs {
     }
 
     private boolean endsWithin(Effort effort, FlatLine flat, List<Aim> aims, Resources resources) {
+        int unlike = aims.stream().anyMatch(aim -> aim.goal.hasFormula())
+                ? flat.modes().size()
+                : 0;
+        long mostWork = Math.min(WORK_PER_MOVE * effort.sliceWork * Math.max(unlike, FEW_MODES), MOST_WORK);
+        if (mostWork <= spentInVain) {
+            return false;
+        }
         try (MemoryAccount memory = resources.memory().newAccount()) {
-            SolverMeter meter = new SolverMeter(memory, WORK_PER_MOVE * effort.sliceWork);
+            SolverMeter meter = new SolverMeter(memory, mostWork);
             StoredProver prover =
                     new StoredProver(flat, resources.store(), () -> new ReachProver(flat, conditionsOf(aims), meter));
             postInvariants(prover);
@@ -103,6 +119,7 @@ final class BottomProofs {
             return true;
         } catch (NoVerdictException | ArithmeticException tooLarge) {
             LOG.debug("no answer: {}", tooLarge.getMessage());
+            spentInVain = mostWork;
             return false;
         }
     }
@@ -203,12 +220,14 @@ final class BottomProofs {
         List<TokenCondition> won = new ArrayList<>(aim.end);
         BitSet proved = new BitSet();
         boolean switching = aim.goal.takesSwitches();
+        boolean hasFired = modes.stream()
+                .anyMatch(mode -> aim.steps.transitions().get(mode).stream().anyMatch(board.fired(mode)::get));
         for (List<TokenCondition> before = List.of(); !before.equals(won); ) {
             before = List.copyOf(won);
             for (int mode : switching ? modes : aim.goal.wantedAmong(modes)) {
                 if (!won.get(mode).equals(TRUE)) {
                     for (TokenCondition region : regionsOf(aim, mode)) {
-                        if (leadsOn(aim, mode, region, won, prover)) {
+                        if (leadsOn(aim, mode, region, won, hasFired, prover)) {
                             won.set(mode, TokenConditions.or(won.get(mode), region));
                             proved.set(mode, proved.get(mode) || region.equals(aim.premise.get(mode)));
                             break;
@@ -230,12 +249,15 @@ final class BottomProofs {
                 .stream().distinct().toList();
     }
 
-    private boolean leadsOn(Aim aim, int mode, TokenCondition region, List<TokenCondition> won, StoredProver prover) {
+    /** @param hasFired whether some run is known to have one of the steps */
+    private boolean leadsOn(
+            Aim aim, int mode, TokenCondition region, List<TokenCondition> won, boolean hasFired, StoredProver prover) {
         List<TokenCondition> ends = new ArrayList<>(List.of(won.get(mode)));
         if (aim.goal.takesSwitches()) {
             line.switchesFrom(mode)
-                    .forEach(change -> ends.add(
-                            TokenConditions.and(surelyOpen(change), before(change, won.get(change.target())))));
+                    .forEach(change -> ends.add(TokenConditions.and(
+                            surelyOpen(change),
+                            hasFired && beginsAnew(change) ? TRUE : before(change, won.get(change.target())))));
         }
         TokenCondition end = TokenConditions.join(false, ends);
         BitSet steps = new BitSet();
@@ -246,6 +268,11 @@ final class BottomProofs {
         // Most modes need no switch, and without those they share one proof.
         return (!steps.isEmpty() && prover.proves(mode, new ReachClaim(region, steps, FALSE)))
                 || (!end.equals(FALSE) && prover.proves(mode, new ReachClaim(region, steps, end)));
+    }
+
+    /** Whether a switch leads to the initial state, from which each run can be repeated. That proves a step which needs lucky timing too. */
+    private boolean beginsAnew(LineSwitch change) {
+        return !change.keepsAnything() && change.target() == line.model().initial();
     }
 
     /** Returns the condition that another holds once a switch has been taken. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -21,6 +22,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Fairness;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
+import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
 import org.reachline.model.language.ParsedModel;
@@ -33,6 +35,7 @@ import org.reachline.proof.cover.Logic;
 import org.reachline.proof.line.Lemmas;
 import org.reachline.proof.line.StationLine;
 import org.reachline.property.PlainVerdicts;
+import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.MemoryStore;
 import org.reachline.testing.WholeGraph;
@@ -52,13 +55,28 @@ final class BottomComparison {
             new Resources(() -> 1, new MemoryAccount(new MemoryPool(1 << 28)), new MemoryStore());
 
     static Board prove(ParsedModel parsed, Lemmas lemmas) {
-        return prove(parsed, lemmas, false, Resources.of(1, 1 << 28));
+        return prove(new Board(new ModelQuestions(parsed)), lemmas, false, Resources.of(1, 1 << 28));
+    }
+
+    /** Returns a board that knows all that fires, as long walks would. */
+    static Board afterWalks(ParsedModel parsed) {
+        Board board = new Board(new ModelQuestions(parsed));
+        Interpreter interpreter = new Interpreter(parsed.model());
+        for (State state : new WholeGraph(parsed).states()) {
+            BitSet fired = new BitSet();
+            for (Edge edge : interpreter.edges(state)) {
+                if (edge.move() instanceof Move.Fire step) {
+                    step.transitions().forEach(fired::set);
+                }
+            }
+            board.sawFire(state.configuration(), fired);
+        }
+        return board;
     }
 
     /** @param timed whether covers of single stations tell it which transitions never fire */
-    static Board prove(ParsedModel parsed, Lemmas lemmas, boolean timed, Resources resources) {
-        Board board = new Board(new ModelQuestions(parsed));
-        StationLine line = new StationLine(parsed.model());
+    static Board prove(Board board, Lemmas lemmas, boolean timed, Resources resources) {
+        StationLine line = new StationLine(board.questions().model());
         List<ModeCluster> clusters =
                 timed ? List.of(LemmaComparison.clusterOf(new Board(board.questions()), line)) : List.of();
         new BottomProofs(board, line, new TimeProofs(board, line), new IdleLemmas(board, line, clusters))
@@ -77,7 +95,8 @@ final class BottomComparison {
         for (int mode = 0; mode < model.configurations().size(); mode++) {
             addClaims(model, mode, random, claims);
         }
-        Board board = prove(ProofComparison.withClaims(model, claims), lemmas, random.nextBoolean(), resources);
+        Board board =
+                prove(afterWalks(ProofComparison.withClaims(model, claims)), lemmas, random.nextBoolean(), resources);
         List<Verdict> verdicts = PlainVerdicts.of(Task.of(model).withClaims(claims));
         for (int index = 0; index < claims.size(); index++) {
             note(

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.reachline.decide.Board;
+import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Resources;
 import org.reachline.model.language.ModelReader;
@@ -164,7 +165,10 @@ class BottomShapesTest {
 
     private static List<Question> openPaths(String text, Resources resources) {
         Board board = BottomComparison.prove(
-                ModelReader.parse(Models.sources(text)), Lemmas.NONE, text.contains("s1 : Ejector"), resources);
+                new Board(new ModelQuestions(ModelReader.parse(Models.sources(text)))),
+                Lemmas.NONE,
+                text.contains("s1 : Ejector"),
+                resources);
         return board.open().stream()
                 .filter(question -> question instanceof Question.PropertyHolds
                         || question instanceof Question.NoDeadlock

@@ -13,11 +13,14 @@ import org.reachline.model.Formula;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.proof.cover.Logic;
 import org.reachline.proof.line.Lemmas;
 import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.StationLine;
 import org.reachline.property.PlainVerdicts;
+import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
 
 /** Each side condition of the proofs from bottom components has a model whose property {@code p} is false, and a near twin for which it is proved. */
@@ -179,12 +182,16 @@ class BottomTrapsTest {
                         place a = 1, b = 1  transition goal : a[3, inf] + b[0, %s] -> a + b  anytime transition poke : a -> a"""), "2", "inf"),
                 new Trap("a rival waits for only one of two windows", alone("""
                         place a = 1, b = 1  transition goal : a[3, inf] + b[5, inf] -> a + b  transition rival : a[3, inf] + b%s -> a + b"""), "", "[5, inf]"),
+                new Trap("a receiver lets the goal's guard fall in the same step", alone("""
+                        place a, b = 1, lit = 1, dark  transition go : a[1, inf] -> b  transition back : b[1, inf] -> a
+                        transition off : lit -> dark on %s  transition again : dark -> lit on back  transition goal : b -> a when lit"""), "go", "goal"),
                 new Trap("the starter behind the driver takes the token", alone("""
                         place a = 1, b = 1, q = 1  transition tick : a[1, inf] -> a
                         transition relay : q -> q on tick  transition goal : %1$s -> %1$s on relay"""), "a", "b"));
     }
 
     static Stream<Trap> stepsAndSwitches() {
+        String once = "place a = 1, b  transition goal : a[1, 2] -> b when not go  transition lose : a[3, 3] -> b";
         String cycle = "place a = 1, b  transition forth : a[1, inf] -> b  transition back : b[1, inf] -> a";
         return Stream.of(
                 new Trap(
@@ -248,6 +255,29 @@ class BottomTrapsTest {
                         "",
                         "when m.a"),
                 new Trap(
+                        "a switch to the first mode keeps what a run has used up",
+                        twoModes(once, "", "switch forth : One <-> Two %s", "property p : " + LIVE),
+                        "keep all",
+                        ""),
+                new Trap(
+                        "a switch restarts another mode than the first",
+                        twoModes(
+                                once,
+                                "",
+                                "switch forth : One -> Two  switch again : Two -> %s",
+                                "property p : " + LIVE),
+                        "Two",
+                        "One"),
+                new Trap(
+                        "no run has had the goal",
+                        twoModes(
+                                once.replace("[1, 2]", "[%s, 4]"),
+                                "",
+                                "switch forth : One <-> Two",
+                                "property p : " + LIVE),
+                        "4",
+                        "1"),
+                new Trap(
                         "a local path takes no switch",
                         twoModes(
                                 "place a = 1  transition goal : a[1, inf] -> a when %s  property p : live goal",
@@ -260,20 +290,22 @@ class BottomTrapsTest {
     @MethodSource({"missedWindows", "waitsInVain", "severalArcs", "stepsAndSwitches"})
     void aFalseClaimStaysOpenAndItsTwinIsProved(Trap trap) {
         ParsedModel wrong = parse(trap.text.formatted(trap.wrong));
+        Resources resources = new Resources(() -> 1, new MemoryAccount(new MemoryPool(1 << 28)), new MemoryStore());
         Task task = Task.of(wrong.model())
                 .withClaims(List.of(wrong.properties().getFirst().claim()));
 
         assertThat(PlainVerdicts.of(task).getFirst().holds())
                 .as("the definition")
                 .isFalse();
-        assertThat(isProved(wrong)).as("a false pass").isFalse();
-        assertThat(BottomComparison.prove(wrong, Lemmas.NONE, true, Resources.of(1, 1 << 28))
-                        .ruling(new Question.PropertyHolds(0)))
-                .as("a false pass with the transitions that never fire")
-                .isEmpty();
-        assertThat(isProved(parse(trap.text.formatted(trap.right))))
+        assertThat(isProved(parse(trap.text.formatted(trap.right)), false, resources))
                 .as("the twin")
                 .isTrue();
+        assertThat(isProved(wrong, false, resources))
+                .as("a false pass, with the twin's answers in the store")
+                .isFalse();
+        assertThat(isProved(wrong, true, resources))
+                .as("a false pass, with the transitions that never fire")
+                .isFalse();
     }
 
     @Test
@@ -323,6 +355,12 @@ class BottomTrapsTest {
 
     private static boolean isProved(ParsedModel parsed, Lemmas lemmas) {
         return BottomComparison.prove(parsed, lemmas)
+                .ruling(new Question.PropertyHolds(0))
+                .isPresent();
+    }
+
+    private static boolean isProved(ParsedModel parsed, boolean timed, Resources resources) {
+        return BottomComparison.prove(BottomComparison.afterWalks(parsed), Lemmas.NONE, timed, resources)
                 .ruling(new Question.PropertyHolds(0))
                 .isPresent();
     }

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.reachline.platform.concurrent.Interruption;
 
 /**
  * The least affine space with some markings and some directions, and the linear equations that hold in it. Vectors are sparse, and have one more
@@ -17,13 +16,22 @@ final class AffineSpace {
     /** The index of the further coordinate. */
     static final int CONSTANT = -1;
 
+    /** For a short equation or member. Longer ones are paid for as they grow. */
+    private static final int BYTES_PER_PLACE = 200;
+
+    private static final int BYTES_PER_COORDINATE = 24;
+    private static final int PRODUCTS_PER_WORK = 8;
+
     /** They span it. */
     final List<Int2LongMap> members = new ArrayList<>();
 
     private final List<Int2LongMap> equations = new ArrayList<>();
+    private final SolverMeter meter;
 
     /** Begins with one marking. */
-    AffineSpace(List<Integer> tokens) {
+    AffineSpace(List<Integer> tokens, SolverMeter meter) {
+        this.meter = meter;
+        meter.keep((long) BYTES_PER_PLACE * tokens.size());
         Int2LongMap marking = new Int2LongOpenHashMap();
         marking.put(CONSTANT, 1);
         for (int place = 0; place < tokens.size(); place++) {
@@ -51,8 +59,11 @@ final class AffineSpace {
     }
 
     /** Changes some vectors so that they span just that part of their span whose product with another is 0. Returns whether that is less. */
-    static boolean cut(List<Int2LongMap> basis, Int2LongMap other) {
-        Interruption.poll();
+    boolean cut(List<Int2LongMap> basis, Int2LongMap other) {
+        meter.spend(basis.stream()
+                        .mapToLong(own -> Math.min(own.size(), other.size()))
+                        .sum()
+                / PRODUCTS_PER_WORK);
         long[] products = basis.stream().mapToLong(own -> product(own, other)).toArray();
         int pivot = -1;
         for (int index = 0; index < products.length; index++) {
@@ -66,10 +77,12 @@ final class AffineSpace {
         }
         for (int index = 0; index < products.length; index++) {
             if (products[index] != 0 && index != pivot) {
-                basis.set(index, combine(basis.get(index), products[pivot], basis.get(pivot), -products[index]));
+                Int2LongMap sum = combine(basis.get(index), products[pivot], basis.get(pivot), -products[index]);
+                meter.keep((long) BYTES_PER_COORDINATE
+                        * (sum.size() - basis.set(index, sum).size()));
             }
         }
-        basis.remove(pivot);
+        meter.keep((long) -BYTES_PER_COORDINATE * basis.remove(pivot).size());
         return true;
     }
 
@@ -78,7 +91,7 @@ final class AffineSpace {
         for (boolean shrinking = true; shrinking; ) {
             shrinking = false;
             for (int index = 0; index < equations.size(); index++) {
-                Interruption.poll();
+                meter.spend(equations.size());
                 for (int other = 0; other < equations.size(); other++) {
                     shrinking |= other != index && shorten(index, equations.get(other));
                 }
@@ -117,7 +130,8 @@ final class AffineSpace {
     }
 
     /** Returns a sum of multiples of two vectors, divided by the greatest common divisor of its coordinates. */
-    private static Int2LongMap combine(Int2LongMap one, long times, Int2LongMap other, long otherTimes) {
+    private Int2LongMap combine(Int2LongMap one, long times, Int2LongMap other, long otherTimes) {
+        meter.spend(one.size() + other.size());
         Int2LongMap sum = new Int2LongOpenHashMap(one);
         sum.replaceAll((_, value) -> Math.multiplyExact(value, times));
         for (int place : other.keySet()) {

@@ -54,6 +54,7 @@ final class BottomSearch {
         claims.addState(state);
         IntStream.range(0, net.places).forEach(this::addBalance);
         IntStream.range(0, literals.size()).forEach(this::addSometimes);
+        meter.spend((long) net.size * (net.size + net.places));
         new LocalRules(solver, net, pairs, claims).addAll();
         net.anytime.stream().forEach(index -> solver.add(-claims.fires[index], -claims.barred[index]));
     }

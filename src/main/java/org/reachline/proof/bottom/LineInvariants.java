@@ -35,7 +35,8 @@ final class LineInvariants {
                 modes.stream().map(KnownMode::net).toList(),
                 steps.stream().map(StepClauses::effects).toList(),
                 line.switches(),
-                this::whereOpen);
+                this::whereOpen,
+                meter);
         for (int mode = 0; mode < modes.size(); mode++) {
             new InvariantClauses(steps.get(mode).solver, steps.get(mode).before, literals)
                     .add(equations.get(mode), limits(mode));
@@ -58,7 +59,7 @@ final class LineInvariants {
             for (int mode = 0; mode < modes.size(); mode++) {
                 if (seen[mode] != modes.get(mode).pairs().count()) {
                     growing = true;
-                    closers.get(mode).close(meter);
+                    closers.get(mode).close();
                     seen[mode] = modes.get(mode).pairs().count();
                     int source = mode;
                     line.switches().stream()
@@ -116,7 +117,7 @@ final class LineInvariants {
                 known.add(AffineSpace.having(place, limit));
             }
         }
-        meter.spend((long) known.size() * modes.getFirst().net().places);
+
         return known;
     }
 }

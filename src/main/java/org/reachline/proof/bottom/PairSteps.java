@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
-import org.reachline.platform.concurrent.Interruption;
 
 /**
  * Closes one mode's {@link Pairs} under its steps, whatever their times. The pairs that are left out are invariants: a belt that is granted to a press
@@ -17,6 +16,12 @@ import org.reachline.platform.concurrent.Interruption;
  * it to the giver. Not thread-safe.
  */
 final class PairSteps {
+    /** Chains are listed by recursion. */
+    private static final int LONGEST_CHAIN = 100;
+
+    private static final long WORK_PER_PAIR = 20;
+
+    private final SolverMeter meter;
     private final Net net;
     private final Pairs pairs;
     private final int[] limits;
@@ -35,6 +40,7 @@ final class PairSteps {
     private record Chain(BitSet members, int last, TokenCondition needs) {}
 
     PairSteps(KnownMode known, SolverMeter meter) {
+        this.meter = meter;
         net = known.net();
         pairs = known.pairs();
         limits = known.limits();
@@ -54,7 +60,7 @@ final class PairSteps {
             if (groups.isEmpty() || !net.isConcurrent()) {
                 groups.add(new Group(new ArrayList<>(), new BitSet(), new BitSet()));
             }
-            addChains(new Chain(new BitSet(), starter, TokenConditions.TRUE), starter, possible, meter);
+            addChains(new Chain(new BitSet(), starter, TokenConditions.TRUE), starter, possible);
         }
     }
 
@@ -79,7 +85,7 @@ final class PairSteps {
         return filled;
     }
 
-    private void addChains(Chain before, int next, BitSet possible, SolverMeter meter) {
+    private void addChains(Chain before, int next, BitSet possible) {
         Group group = groups.getLast();
         group.members.set(next);
         if (before.members.get(next) || !possible.get(next)) {
@@ -87,6 +93,9 @@ final class PairSteps {
         }
         meter.keep(SolverMeter.BYTES_PER_CLAUSE + net.size / Byte.SIZE);
         meter.spend(group.chains.size());
+        if (before.members.cardinality() >= LONGEST_CHAIN) {
+            throw SolverMeter.overBudget();
+        }
         BitSet members = (BitSet) before.members.clone();
         members.set(next);
         List<TokenCondition> needs = new ArrayList<>(List.of(before.needs, net.enabling.get(next)));
@@ -99,15 +108,14 @@ final class PairSteps {
         Chain chain = new Chain(members, next, TokenConditions.join(true, needs));
         group.chains.add(chain);
         group.mayEnd.or(ended.get(next));
-        net.driven.get(next).stream().forEach(forced -> addChains(chain, forced, possible, meter));
+        net.driven.get(next).stream().forEach(forced -> addChains(chain, forced, possible));
     }
 
-    void close(SolverMeter meter) {
+    void close() {
         for (long before = -1; before != pairs.count(); ) {
             before = pairs.count();
             for (Group group : groups) {
-                Interruption.poll();
-                meter.spend((long) group.chains.size() * (group.chains.size() + group.members.cardinality()));
+                meter.spend(WORK_PER_PAIR * group.chains.size() * group.chains.size());
                 group.chains.forEach(chain -> add(chain, group));
             }
         }
@@ -127,6 +135,7 @@ final class PairSteps {
         BitSet lasting = (BitSet) possible.clone();
         BitSet doubtful = (BitSet) group.mayEnd.clone();
         doubtful.and(possible);
+        meter.spend((long) doubtful.cardinality() * group.members.cardinality());
         doubtful.stream()
                 .filter(literal -> isEnded(literal, chain, group, pairs.where(pairs.literals.test(literal), possible)))
                 .forEach(lasting::clear);

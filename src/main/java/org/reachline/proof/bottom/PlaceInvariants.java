@@ -30,10 +30,11 @@ final class PlaceInvariants {
             List<Net> nets,
             List<List<Int2LongMap>> effects,
             List<FlatSwitch> switches,
-            Function<FlatSwitch, List<Int2LongMap>> whereOpen) {
+            Function<FlatSwitch, List<Int2LongMap>> whereOpen,
+            SolverMeter meter) {
         List<AffineSpace> spaces = new ArrayList<>();
         for (int mode = 0; mode < nets.size(); mode++) {
-            AffineSpace space = new AffineSpace(nets.get(mode).mode.tokens());
+            AffineSpace space = new AffineSpace(nets.get(mode).mode.tokens(), meter);
             effects.get(mode).stream()
                     .sorted(Comparator.comparingInt(Int2LongMap::size))
                     .forEach(space::add);
@@ -47,7 +48,9 @@ final class PlaceInvariants {
                 List<Int2LongMap> open = new ArrayList<>(spaces.get(change.source()).members);
                 if (!change.kept().isEmpty() && seen[index] < open.size()) {
                     seen[index] = open.size();
-                    whereOpen.apply(change).forEach(equation -> AffineSpace.cut(open, equation));
+                    whereOpen
+                            .apply(change)
+                            .forEach(equation -> spaces.get(change.source()).cut(open, equation));
                     for (Int2LongMap member : open) {
                         growing |= spaces.get(change.target())
                                 .add(after(

@@ -43,11 +43,16 @@ public final class ReachProver {
         this.meter = meter;
         int[] unknown = new int[line.modes().getFirst().tokens().size()];
         Arrays.fill(unknown, PlaceInvariants.UNBOUNDED);
+        // A line that is far too large is refused before any work.
         meter.spend((long) line.modes().size() * unknown.length * unknown.length);
         nets = line.modes().stream().map(Net::new).toList();
         limits =
                 PlaceInvariants.of(
-                                nets, nets.stream().map(net -> net.effects).toList(), line.switches(), _ -> List.of())
+                                nets,
+                                nets.stream().map(net -> net.effects).toList(),
+                                line.switches(),
+                                _ -> List.of(),
+                                meter)
                         .stream()
                         .map(own -> PlaceInvariants.limits(own, unknown))
                         .toList();

@@ -18,6 +18,7 @@ import org.sat4j.specs.TimeoutException;
 /** A SAT solver that pays a {@link SolverMeter}. A literal is a variable's number or its negative. Not thread-safe. */
 final class Solver {
     private static final int BYTES_PER_VARIABLE = 200;
+    private static final int WORK_PER_CLAUSE = 10;
     private static final int WORK_PER_CONFLICT = 500;
 
     /** A variable that is true. */
@@ -59,6 +60,7 @@ final class Solver {
     }
 
     void add(int... clause) {
+        meter.spend(WORK_PER_CLAUSE + clause.length);
         meter.keep(SolverMeter.BYTES_PER_CLAUSE + (long) Integer.BYTES * clause.length);
         try {
             sat.addClause(new VecInt(clause.clone()));

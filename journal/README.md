@@ -22,6 +22,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [Proofs on interfaces](proofs-on-interfaces.md)
 - [Symmetry, and progress along a line](symmetry-and-progress.md)
+- [Bottom components: `live` without a search](bottom-components.md)
 - [Interfaces for other plants](interfaces-for-other-plants.md)
 - [Reading the narrow interfaces and the sorted loops](reading-the-narrow-interfaces.md)
 - [Mutants for the late lemmas](mutants-for-the-late-lemmas.md)

@@ -15,6 +15,7 @@ import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Resources;
 import org.reachline.model.language.ModelReader;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.walk.WalkDecider;
 
@@ -169,6 +170,25 @@ class OpenVerdictsTest {
                 transition drop : there -> turning when room and clear"""), line.formatted("""
                 place turning = 1  transition drop : turning[1600, inf] -> turning when room and clear
                 transition skip : turning[1600, inf] -> turning when not (room and clear)"""));
+    }
+
+    @Test
+    @KnownIssue(because = "the last user is served only since the others stay away long enough", failsWith = OPEN)
+    void theLastUserOfAnArbiterWithPrioritiesIsLive() {
+        String line = """
+                module User(time) { input condition granted  output condition wants = asking or using  place away = 1, asking, using
+                  transition ask : away[time, time + 90] -> asking  transition begin : asking -> using when granted
+                  transition end : using[20, 30] -> away }
+                module Arbiter { input condition wants[1..14]  place free = 1
+                  for u in 1..14 { output condition granted[u] = held[u]  place held[u]
+                    transition grant[u] : free -> held[u] when wants[u] %s
+                    transition release[u] : held[u] -> free when not wants[u] } }
+                configuration Shop { instance lock : Arbiter  instance user[u in 1..14] : User(9000 + 131 * u)
+                  for u in 1..14 { connect user[u].wants -> lock.wants[u]  connect lock.granted[u] -> user[u].granted }
+                  property served : live user[14].end }
+                """;
+
+        assertDecided(line.formatted(""), line.formatted("and (all v in 1..u - 1 : not wants[v])"));
     }
 
     /** Returns a shop in which parallel cabins pass their bodies to one lift, which has some further lines. */

@@ -31,7 +31,7 @@ Each row has those above it. The three plants are a tyre-curing hall, a dairy an
 | Change | Hall | Dairy | SMT line |
 |---|---|---|---|
 | Witnesses alone | 5 of 11 goals, then over 7,000 clauses without an end | 2 of 21 in 25 s | None |
-| Rules from the pairs given at once, and minimal cores | All, with no witness, in 1.4 s | All, in 19 s | None: limits were lacking |
+| Rules from the pairs given at once, and minimal cores | All, with no learnt clause, in 1.4 s | All, in 21 s | None: limits were lacking |
 | Required events assumed and then checked by induction | All its events | All its events | All its events, and the oven's bounds, which no slice had proved |
 | Limits from equations of mixed signs, and a threshold at the declared tokens | | | The home state and most `live`, then over 20 s for one fixture |
 | Witnesses in the order of their distance from the goal | 1.9 s | 8 s | All, in 8 s |
@@ -49,11 +49,11 @@ A chain of 20 stations, 14 users of one arbiter of either kind, and a loop of 12
 - Any `anytime` step out of a place that begins empty counted as a repair. A jam in mid stroke is such a step.
 - My first chain for the tests stayed open, and I looked for the missing rule. Its feeder had a window with a guard, and really did miss it.
 - One supervisor of 2,000 transitions ran for minutes in a loop that counted its work twenty times too low.
-- The comparison of verdicts let nine built-in mistakes in the invariants and steps pass, since a slightly wrong invariant seldom changes a verdict. The test of each invariant and step against the listed graph catches them.
+- The comparison of verdicts let seven built-in mistakes in the invariants and steps pass, since a slightly wrong invariant seldom changes a verdict. The test of each invariant and step against the listed graph catches them.
 
 ## The tests
 
-About 3,800 random models and mutants were compared with the plain definitions while only these rules ran: 45,000 passes, beside 120,000 false claims, of which none passed.
+About 3,500 random models and mutants were compared with the plain definitions while only these rules ran: over 40,000 passes, beside over 110,000 false claims, of which none passed.
 Of 71 mistakes that I built in, one for each side condition, the tests catch 69. The other two may change no verdict, and their conditions stay since the argument needs them:
 that no `anytime` window can close where a clock is taken to have stopped, and that a token's arrival restarts a clock.
 

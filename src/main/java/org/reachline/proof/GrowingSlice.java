@@ -53,6 +53,7 @@ final class GrowingSlice {
     private int zonesInside = WaitProof.zonesInside(1);
     private Optional<TurnLimit> turns = Optional.empty();
     private boolean hasTriedTurns;
+    private boolean hasLookedBehind;
     private Fires shown;
     private boolean hasCompetitors;
     private boolean isHopeless;
@@ -176,8 +177,9 @@ final class GrowingSlice {
     /** Adds a limit, a station or more zones, and returns whether it has found any to add. */
     private boolean refine(LateMarking late, long time) {
         Holdups holdups = new Holdups(late, goal.steps.transitions().get(late.mode), goal.states.apply(late.mode));
-        boolean lacksCompetitors = !without(holdups.competitors(), union(slice, goal.barred)).isEmpty();
- hasCompetitors |= lacksCompetitors;
+        boolean lacksCompetitors =
+                !without(holdups.competitors(), union(slice, goal.barred)).isEmpty();
+        hasCompetitors |= lacksCompetitors;
         List<BitSet> lacking = new ArrayList<>();
         List<StayProofs.Attempt> hopeless = new ArrayList<>();
         for (Holdups.Holdup holdup : holdups.all()) {
@@ -188,7 +190,7 @@ final class GrowingSlice {
                         : holdup.awaited();
                 StayLimit limit = attempt.limit();
                 if (limit != null && !limits.contains(limit)) {
-                    behindLimits.or(beyond);
+                    behindLimits.or(hasLookedBehind ? new BitSet() : beyond);
                     return limits.add(limit);
                 } else if (attempt.failsIn(late.mode)) {
                     hopeless.add(attempt);
@@ -216,8 +218,15 @@ final class GrowingSlice {
         return lacking.size() + hopeless.size() == holdups.all().size()
                 && (limitTurns(holdups, late)
                         || grow(holdups.competitors())
-                        || grow(behindLimits)
+                        || lookBehindLimits()
                         || (isFinite && (showDealings() || addZones())));
+    }
+
+    /** A limit forgets how its stay relates to what goes on behind it. That mostly matters for one station only, so later limits stay as they are. */
+    private boolean lookBehindLimits() {
+        boolean hasGrown = grow(behindLimits);
+        hasLookedBehind |= hasGrown;
+        return hasGrown;
     }
 
     /** It is tried once. If it does not help, the users themselves join the slice. */

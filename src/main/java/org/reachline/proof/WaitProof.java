@@ -6,6 +6,7 @@ import static java.util.Comparator.nullsLast;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Functions;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
@@ -181,7 +182,10 @@ final class WaitProof {
                 waits,
                 modes,
                 Math.min(work, Effort.LARGE_LINE.sliceWork),
-                effort.hasLemmas() ? loosestLimit(left, false) : Claim.LeadsTo.NO_LIMIT);
+                effort.hasLemmas()
+                        ? Collections.min(
+                                Lists.transform(left, index -> claimOf(index).limit()))
+                        : Claim.LeadsTo.NO_LIMIT);
         GrowingSlice slice = new GrowingSlice(stays, waits.goal(), work);
         for (int before = -1; !left.isEmpty() && left.size() != before; left = open(this::lacksEnd)) {
             before = left.size();

@@ -8,7 +8,7 @@ import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.shard.StateSpace;
 
 /**
- * Chooses where the lost shards of a search come from: from the newest checkpoint as far as that can be read at once, and else from nothing.
+ * Chooses where the lost shards of a search come from: from the newest checkpoint as far as that can be read at once and saves time, and else from nothing.
  * Holders are waited for only if the survivors cannot do without them.
  *
  * @param patience for those holders
@@ -17,11 +17,12 @@ record RepairChoice(StateSpace space, Muster muster, Optional<Checkpoints.Saved>
     /** To load a whole checkpoint takes as long as to make about a quarter of its states again. */
     private static final double WORTH_GOING_BACK = 4.0 / 3;
 
-    /**
-     * A large group finds so small a part of its packed states again within a few seconds. It then keeps its whole history, with which it needs
-     * no checkpoint at a later loss either, however many copies that takes.
-     */
+    // Packed states are not loaded if they are so few, or so quick to find. Either way the group has them again about
+    // as soon, and searches
+    // meanwhile. It also keeps its whole history, with which it needs no checkpoint at a later loss, however many
+    // copies that takes.
     private static final double LARGEST_PART_NOT_LOADED = 1.0 / 24;
+    private static final long MOST_NANOS_TO_FIND = 700;
 
     /** Returns the best use of the survivors, or nothing if the search should rather do without their tables. */
     Optional<RepairPlan> choose() {
@@ -40,9 +41,11 @@ record RepairChoice(StateSpace space, Muster muster, Optional<Checkpoints.Saved>
     }
 
     private boolean needsNoLoad(SurvivingOwners survivors) {
+        Manifest kept = survivors.asCheckpoint();
+        double lost = survivors.lostPart();
+        boolean quick = (1 - lost) * (double) kept.busyNanos() < (double) MOST_NANOS_TO_FIND * (double) kept.states();
         return !space.refiresFromTables()
-                && (survivors.areIntact()
-                        || (survivors.lostPart() > 0 && survivors.lostPart() <= LARGEST_PART_NOT_LOADED));
+                && (survivors.areIntact() || (lost > 0 && (lost <= LARGEST_PART_NOT_LOADED || quick)));
     }
 
     /** Returns the plan in which the survivors keep all their states, and the lost shards are loaded. */

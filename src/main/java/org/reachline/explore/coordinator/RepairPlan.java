@@ -115,9 +115,9 @@ record RepairPlan(
     }
 
     /**
-     * Deals the lost shards to the survivors and the other owners. To find their states again is the work of a whole search, which all share
-     * alike. Shards that are loaded go to the owners that have least, so that no move need follow. But all wait for the one that loads most, so
-     * none takes more than half of a heavy owner's part. See {@code journal/mending-a-search.md}.
+     * Deals the lost shards to the survivors and the other owners. To find their sets again is the work of a whole search, which all share
+     * alike. Other shards go to the owners that have least, so that no move need follow. But all wait for the one that loads most, so none takes
+     * more than half of a heavy owner's part, or a third if it must find those states again. See {@code journal/mending-a-search.md}.
      */
     ShardMap deal(StateSpace space, List<SearchParty> owners) {
         Manifest kept = survivors.asCheckpoint();
@@ -136,9 +136,11 @@ record RepairPlan(
         boolean replaced = owners.size() >= survivors.workers().size() + lostOwners;
         double[] parts = new double[owners.size()];
         boolean heavy = !space.refiresFromTables() || isHeavy();
-        if (checkpoint.isPresent() && heavy && owners.size() <= MOST_OWNERS_TO_FILL) {
+        if ((checkpoint.isPresent() || !space.refiresFromTables()) && heavy && owners.size() <= MOST_OWNERS_TO_FILL) {
             parts = fillLowest(
-                    survivors.sharesOf(owners, division), lost, Math.max(lost / lostOwners / 2, lost / parts.length));
+                    survivors.sharesOf(owners, division),
+                    lost,
+                    Math.max(lost / lostOwners / (checkpoint.isPresent() ? 2 : 3), lost / parts.length));
         } else {
             Arrays.fill(
                     parts,

@@ -16,7 +16,8 @@
  * nodes it is given. A lost file sends it back to the newest checkpoint that does not need it, or to the start.
  *
  * <p>After a fault the coordinator first musters the workers that have kept their tables. {@code SurvivingOwners} says which of those fit
- * together, {@code RepairPlan} whether the checkpoint helps them, and {@code SearchRepair} makes the lost shards again.
+ * together, {@code RepairChoice} whether the checkpoint helps them, and {@code SearchRepair} makes the lost shards again.
+ * Every load goes on from where a fault has left it ({@code CheckpointLoad}).
  *
  * <p>Scouts, trials and whatever is read from the store only save time, and run as {@code OptionalWork}. A search that
  * runs out of memory beside a scout, or while its other nodes have much room, first goes back to its checkpoint with

@@ -26,6 +26,8 @@ import org.reachline.explore.message.SearchPast;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.StateSpace;
+import org.reachline.explore.untimed.PackedSpace;
 import org.reachline.model.task.Task;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
@@ -79,6 +81,19 @@ class RepairPlanTest {
         assertThat(choose(List.of(), 10, saved).isEmpty()).isEqualTo(goesBack);
     }
 
+    /** The survivors have 300 of 400 states. */
+    @ParameterizedTest
+    @CsvSource({"200, false", "2000, true"})
+    void packedStatesAreLoadedOnlyIfTheyAreSlowToFind(long nanosPerState, boolean loaded) {
+        StateSpace packed = new PackedSpace(Task.of(Models.markedCounters()));
+
+        RepairPlan plan = choose(packed, List.of(ID), 400 * nanosPerState, SAVED.manifest())
+                .orElseThrow();
+
+        assertThat(plan.checkpoint().isPresent()).isEqualTo(loaded);
+        assertThat(plan.rollsBack()).isFalse();
+    }
+
     @Test
     void aNewcomerTakesAllShardsOfALightOwner() {
         assertThat(shardsAfter(planWith(List.of(ID), 1))).containsExactly(4096, 4096, 4096, 4096);
@@ -124,10 +139,15 @@ class RepairPlanTest {
 
     /** The last of four owners is lost, after the search has been busy for some time. */
     private static Optional<RepairPlan> choose(List<CheckpointId> contained, int busySeconds, Manifest saved) {
+        return choose(SPACE, contained, TimeUnit.SECONDS.toNanos(busySeconds), saved);
+    }
+
+    private static Optional<RepairPlan> choose(
+            StateSpace space, List<CheckpointId> contained, long busyNanos, Manifest saved) {
         SearchPast past = new SearchPast(
                 new SearchPast.Start(3, 0),
                 List.of(),
-                TimeUnit.SECONDS.toNanos(busySeconds),
+                busyNanos,
                 0,
                 contained.stream().map(SearchPast.Contained::new).toList());
         KeptShards.BatchCounts none = new KeptShards.BatchCounts(new int[4], new int[4], new int[4]);
@@ -154,7 +174,7 @@ class RepairPlanTest {
                     new KeptShards.Recall(contained, true, List.of(), List.of())));
         }
         return new RepairChoice(
-                        SPACE,
+                        space,
                         new Muster(WORKERS, kept),
                         Optional.of(new Checkpoints.Saved(POINTER, saved)),
                         ReaderPatience.ENDLESS)

@@ -35,7 +35,8 @@ Each row has those above it. The three plants are a tyre-curing hall, a dairy an
 | Required events assumed and then checked by induction | All its events | All its events | All its events, and the oven's bounds, which no slice had proved |
 | Limits from equations of mixed signs, and a threshold at the declared tokens | | | The home state and most `live`, then over 20 s for one fixture |
 | Witnesses in the order of their distance from the goal | 1.9 s | 8 s | All, in 8 s |
-| Answers in the store | No solver after an edit to a time | The same | The same |
+| Those rules found from an index of literals | | 3.2 s for 6.2, after the invariants | 3.8 s for 6.6 |
+| Answers in the store, after an edit to a time | 0.1 s | 0.5 s | 0.4 s |
 
 The factory pushes by timer, without a sensor, so untimed rules see pushes that are cut short. With the transitions that never fire on a station alone, and a better guess of which `anytime` steps are repairs, all its `live` are proved too.
 Its home state is not, in 25 of 40 modes. A first try cost it a quarter more for each revision, so short lines have their search of the whole line first.
@@ -60,8 +61,9 @@ that no `anytime` window can close where a clock is taken to have stopped, and t
 ## What still stands in the way
 
 - **Timing between stations.** The last user of an arbiter with fixed priorities, or the third machine behind a dispatcher that takes the first free one, is served only because the others are slow. At the top level a restart of the line proves it, with a run that a walk has seen. A local `live` goes to the games.
+- **A lucky race.** With a watchdog that is shorter than the slowest stroke, an oven seems to work only if the path picks a quick stroke. No rule lets it pick times across two clocks.
 - **Counting up.** "The third retry comes" needs an induction over a counter.
 - **Two things that change for ever, and must meet,** unless some other step shows that they do.
 - **A fault that leads to an urgent switch** only after further steps, in a cycle of modes that keep the station.
 - `E[a U b]`, `AF` and `fair_path_exists` are left to the covers, as are one machine with thousands of forced transitions, and nets of several thousand places.
-- Cold, the solver takes 5 to 8 s on the two larger plants. The library pays for all variables in each call. One that kept its assumptions between calls would be several times as fast.
+- Cold, the solver takes 5 to 9 s on the two larger plants. The library pays for all variables in each call. One that kept its assumptions between calls would be several times as fast.

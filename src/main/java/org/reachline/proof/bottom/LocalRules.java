@@ -18,12 +18,21 @@ final class LocalRules {
     /** A condition that holds in some state of the component has a true literal here. */
     private final ConditionLiterals sometimes;
 
+    /** By literal, the starters whose enabling tests it. */
+    private final List<BitSet> needing;
+
     LocalRules(Solver solver, Net net, Pairs pairs, ComponentClaims claims) {
         this.solver = solver;
         this.net = net;
         this.pairs = pairs;
         this.claims = claims;
         sometimes = new ConditionLiterals(solver, test -> claims.sometimes[pairs.literals.of(test)]);
+        needing = Net.sets(pairs.literals.size());
+        net.spontaneous.stream()
+                .forEach(index -> net.enabling
+                        .get(index)
+                        .tests()
+                        .forEach(test -> needing.get(pairs.literals.of(test)).set(index)));
     }
 
     void addAll() {
@@ -79,10 +88,11 @@ final class LocalRules {
         BitSet excluded = (BitSet) pairs.single.clone();
         excluded.andNot(possible);
         excluded.stream().forEach(literal -> solver.add(-claim, claims.sometimes[literal ^ 1]));
-        net.spontaneous.stream().forEach(index -> {
+        BitSet helped = new BitSet();
+        excluded.stream().forEach(literal -> helped.or(needing.get(literal ^ 1)));
+        helped.stream().forEach(index -> {
             TokenCondition enabling = net.enabling.get(index);
-            if (pairs.mayHold(enabling, possible)
-                    && enabling.tests().anyMatch(test -> excluded.get(pairs.literals.of(test) ^ 1))) {
+            if (pairs.mayHold(enabling, possible)) {
                 claims.addEnabled(index, -claim, sometimes.of(within(possible, enabling.negated())));
             }
         });

@@ -24,6 +24,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Symmetry, and progress along a line](symmetry-and-progress.md)
 - [Bottom components: `live` without a search](bottom-components.md)
 - [Interfaces for other plants](interfaces-for-other-plants.md)
+- [Chaining bounds on waits](chaining-bounds-on-waits.md)
 - [Reading the narrow interfaces and the sorted loops](reading-the-narrow-interfaces.md)
 - [Mutants for the late lemmas](mutants-for-the-late-lemmas.md)
 - [The cost of the proofs](the-cost-of-the-proofs.md)

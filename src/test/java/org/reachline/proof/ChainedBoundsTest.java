@@ -219,6 +219,21 @@ class ChainedBoundsTest {
     }
 
     @Test
+    void anUrgentSwitchBetweenModesThatLookAlikeCatchesNoWait() {
+        compare("""
+                module Timer { place busy = 1, done  transition finish : busy[3, 4] -> done  transition again : done[1, 1] -> busy
+                  property claim : busy leads to done }
+                module Lamp { place dark = 1, lit  transition light : dark[2, 2] -> lit }
+                configuration M { instance timer : Timer  instance lamp : Lamp }
+                configuration N extends M { }
+                initial M
+                urgent switch there : M -> N when lamp.lit keep all
+                """);
+
+        assertThat(proofs.count("its station alone")).isEqualTo(2);
+    }
+
+    @Test
     void eachOfTwoMirroredModesHasItsBound() {
         compare("""
                 module Cell(time) { output condition ready = done  input event taken

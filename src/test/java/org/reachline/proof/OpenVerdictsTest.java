@@ -271,4 +271,20 @@ class OpenVerdictsTest {
                         """ + feeds("stand", "bath"),
                         "connect dip[k].bare -> hoist.bare[k]  connect hoist.put[k] -> dip[k].put"));
     }
+
+    @Test
+    @KnownIssue(because = "no limit on one station says where the skids of a closed loop are", failsWith = OPEN)
+    void theTaktOfAClosedLoopOfSkidsIsBounded() {
+        String line = """
+                module Skids { input event fetched, back  output condition painted = stock  place stock = 9, away
+                  transition lend : stock -> away on fetched  transition home : away -> stock on back }
+                configuration Shop { instance skids : Skids  instance unloader : Unloader
+                """ + booths("skids", BOOTHS) + feeds(LAST, "unloader") + """
+                  connect unloader.fetch -> skids.back
+                  property takt : unloader.enter leads to unloader.enter within 90000 %s }
+                allow deadlock  allow standstill
+                """;
+
+        assertDecided(line.formatted("unless skids.stock == 0"), line.formatted(""));
+    }
 }

@@ -17,7 +17,7 @@ import java.util.function.IntFunction;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.CoverNet;
 import org.reachline.proof.cover.CoverQuery;
-import org.reachline.proof.cover.Turns;
+import org.reachline.proof.cover.UserTurns;
 import org.reachline.proof.cover.WaitQuery;
 import org.reachline.proof.cover.WaitSides;
 import org.reachline.proof.line.Cover;
@@ -132,7 +132,7 @@ final class GrowingSlice {
                     limit,
                     zonesOutside,
                     zonesInside,
-                    turns.map(own -> own.in(builder)).orElse(Turns.NONE));
+                    turns.map(own -> own.in(builder)).orElse(UserTurns.NONE));
             Cover cover = builder.build();
             WaitQuery.TimeBound times = cluster.ask(cover, query, rung).orElse(null);
             if (times != null && times.proved()) {

@@ -12,7 +12,7 @@ import java.util.Optional;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.CoverNet;
 import org.reachline.proof.cover.Logic;
-import org.reachline.proof.cover.Turns;
+import org.reachline.proof.cover.UserTurns;
 import org.reachline.proof.cover.WaitQuery;
 import org.reachline.proof.cover.WaitSides;
 import org.reachline.proof.line.CoverBuilder;
@@ -21,7 +21,7 @@ import org.reachline.proof.line.ModeOfLine;
 import org.reachline.proof.line.Reads;
 
 /**
- * Proves the {@link Turns} of the users that compete at a shared station. That bounds a wait at an arbiter which may grant in any order, without a
+ * Proves the {@link UserTurns} of the users that compete at a shared station. That bounds a wait at an arbiter which may grant in any order, without a
  * slice of all its users.
  *
  * @param turns for each user, the condition of the shared station that it has its turn
@@ -85,7 +85,8 @@ record TurnLimit(List<LineCondition> turns, int leastPause) {
     }
 
     /** The cover shows each of the conditions. */
-    Turns in(CoverBuilder builder) {
-        return new Turns(builder.fact(_ -> new LineCondition.Junction(false, turns), false), turns.size(), leastPause);
+    UserTurns in(CoverBuilder builder) {
+        return new UserTurns(
+                builder.fact(_ -> new LineCondition.Junction(false, turns), false), turns.size(), leastPause);
     }
 }

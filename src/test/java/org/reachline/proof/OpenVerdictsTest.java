@@ -282,7 +282,7 @@ class OpenVerdictsTest {
                 """ + booths("skids", BOOTHS) + feeds(LAST, "unloader") + """
                   connect unloader.fetch -> skids.back
                   property takt : unloader.enter leads to unloader.enter within 90000 %s }
-                allow deadlock  allow standstill
+                allow deadlock in Shop
                 """;
 
         assertDecided(line.formatted("unless skids.stock == 0"), line.formatted(""));

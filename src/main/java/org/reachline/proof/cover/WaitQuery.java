@@ -19,15 +19,16 @@ import org.reachline.model.ordering.DisjointSets;
  * @param zonesInside the same during a wait. One hull there loses how the wait's time relates to the other clocks.
  * @param turns serves only an upper bound
  */
-public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zonesOutside, int zonesInside, Turns turns)
+public record WaitQuery(
+        WaitSides sides, boolean shortest, long limit, int zonesOutside, int zonesInside, UserTurns turns)
         implements CoverQuery<WaitQuery.TimeBound>, BreakableQuery {
     private static final int CLOSED = 0;
 
-    /** The {@link Turns} that have ended within the wait are added to it. */
+    /** The {@link UserTurns} that have ended within the wait are added to it. */
     private static final int OPEN = 1;
 
     public WaitQuery(WaitSides sides, boolean shortest, long limit, int zonesOutside, int zonesInside) {
-        this(sides, shortest, limit, zonesOutside, zonesInside, Turns.NONE);
+        this(sides, shortest, limit, zonesOutside, zonesInside, UserTurns.NONE);
     }
 
     /** The time means nothing unless it is proved. A lower bound of {@link Long#MAX_VALUE} says that no response comes.

@@ -6,8 +6,8 @@ package org.reachline.proof.cover;
  *
  * @param underWay the fact that one of them has a turn, or {@link CoverQuery#NONE} for no lemma. Each marking tells whether it holds.
  */
-public record Turns(int underWay, int users, int leastPause) {
-    public static final Turns NONE = new Turns(CoverQuery.NONE, 0, 0);
+public record UserTurns(int underWay, int users, int leastPause) {
+    public static final UserTurns NONE = new UserTurns(CoverQuery.NONE, 0, 0);
 
     /** Returns the number of turns that have ended after a move, up to that of the users. */
     int endedAfter(int ended, CoverGraph graph, int source, CoverMove move, int target) {

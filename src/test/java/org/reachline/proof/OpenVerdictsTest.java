@@ -282,9 +282,10 @@ class OpenVerdictsTest {
                 """ + booths("skids", BOOTHS) + feeds(LAST, "unloader") + """
                   connect unloader.fetch -> skids.back
                   property takt : unloader.enter leads to unloader.enter within 90000 %s }
-                allow deadlock in Shop
                 """;
 
-        assertDecided(line.formatted("unless skids.stock == 0"), line.formatted(""));
+        assertThat(openIn(line.formatted("unless skids.stock == 0")))
+                .noneMatch(Question.PropertyHolds.class::isInstance);
+        assertThat(openIn(line.formatted(""))).as(OPEN).noneMatch(Question.PropertyHolds.class::isInstance);
     }
 }

@@ -5,31 +5,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.FakeRun;
 import org.reachline.check.RunRole;
+import org.reachline.check.TaskStarter;
 import org.reachline.check.plan.Forecast;
+import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.RaceTerms;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
+import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
-/** The planner's run here never ends by itself. */
+/** The fake run never ends by itself. */
 class PlannedAttemptTest {
     private static final Assignment.Member MEMBER = new Assignment.Member(new Peer("node", "host", 1, "machine"), 1);
 
@@ -103,6 +110,48 @@ class PlannedAttemptTest {
                 .isInstanceOfSatisfying(
                         TaskEnding.Answered.class,
                         answered -> assertThat(answered.askedForGraph()).isEqualTo(keepGraph));
+    }
+
+    @Test
+    @Timeout(120)
+    void aCompositionThatIsParkedAgainAndAgainIsBegunOnceAndCountsExactly() {
+        Task pusher = Task.of(Models.parse(Models.PUSHER));
+        CheckOptions options = new CheckOptions(true, CheckOptions.Method.COMPOSE, 0, Long.MAX_VALUE, false, 5_000);
+        TaskSpec composed = TaskSpec.of(CanonicalTask.of(pusher).bytes(), options, "", Estimate.UNKNOWN);
+        MemoryPool memory = new MemoryPool(1 << 30);
+        ParkedRuns parking = new ParkedRuns(memory);
+        AtomicInteger starts = new AtomicInteger();
+        TaskEnding ending;
+        long attempts = 0;
+        try (Planner planner = new Planner(Store.NONE, memory)) {
+            TaskStarter counted = (bytes, wishes, role, members, explorer) -> {
+                starts.incrementAndGet();
+                return planner.start(bytes, wishes, role, members, explorer);
+            };
+            do {
+                PlannedAttempt turn = new PlannedAttempt(
+                        new AttemptSpec(
+                                "job",
+                                composed,
+                                ++attempts,
+                                List.of(MEMBER),
+                                List.of(),
+                                RunRole.COMPOSITION,
+                                false,
+                                false),
+                        counted,
+                        parking,
+                        _ -> exploration);
+                LockSupport.parkNanos(attempts == 1 ? 0 : 1_000_000);
+                turn.yieldTurn();
+                ending = turn.ending().join();
+                turn.cancel();
+            } while (ending instanceof TaskEnding.Interrupted);
+        }
+
+        assertThat(starts).hasValue(1);
+        assertThat(((TaskEnding.Answered) ending).answer().unpack(Answer.class).states())
+                .isEqualTo(Answer.reusing(PlainExplorer.explore(pusher)).states());
     }
 
     @Test

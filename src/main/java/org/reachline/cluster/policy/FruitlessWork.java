@@ -2,8 +2,6 @@ package org.reachline.cluster.policy;
 
 /** The processor time that some work has had since it last gained a verdict or an answer. One thread uses it. */
 public final class FruitlessWork {
-    /** Work becomes one step staler each time that this time has grown by so much. So all the turns that it may have lost come to a third of its last. */
-    private static final int GROWTH_PER_STEP = 4;
 
     private long millis;
     private long fruitfulMillis;
@@ -22,10 +20,10 @@ public final class FruitlessWork {
         return fruitfulMillis;
     }
 
-    /** Returns its {@link Demand#staleness}, which is 0 while the patience lasts. */
-    public int staleness(long patienceMillis) {
+    /** Returns its {@link Demand#staleness}, which is 0 while the patience lasts, and one more each time that the time has grown by a factor. */
+    public int staleness(long patienceMillis, int growth) {
         int steps = 0;
-        for (long bound = patienceMillis; millis > bound; bound *= GROWTH_PER_STEP) {
+        for (long bound = patienceMillis; millis > bound; bound *= growth) {
             steps++;
         }
         return steps;

@@ -9,6 +9,15 @@ import org.reachline.model.task.Progress;
  */
 final class Staleness {
     /** The proofs of a large line find a verdict at least every 3 s. */
+    private static final long PATIENCE_FOR_PROOFS_MILLIS = 3_000;
+
+    /** Proofs are mostly parked, and so lose nothing by short turns. */
+    private static final int GROWTH_FOR_PROOFS = 2;
+
+    /** A count may lose its turn's work. All its earlier turns then come to a third of its last. */
+    private static final int GROWTH_FOR_COUNTS = 4;
+
+    /** With {@code --verdicts-only}, a count mostly follows proofs that have failed, and is hopeless. */
     private static final long PATIENCE_FOR_VERDICTS_MILLIS = 5_000;
 
     /** A count shows nothing until it ends, and most end within this. */
@@ -24,11 +33,12 @@ final class Staleness {
         if (task.spec.decides()) {
             // A faulty model is promised a minute for its other verdicts, and then ends.
             boolean endsSoon = task.waiters.stream().anyMatch(ScheduledJob::isFaulty);
-            return task.deciding.staleness(endsSoon ? ScheduledJob.FAULTY_MODEL_MILLIS : PATIENCE_FOR_VERDICTS_MILLIS);
+            return task.deciding.staleness(
+                    endsSoon ? ScheduledJob.FAULTY_MODEL_MILLIS : PATIENCE_FOR_PROOFS_MILLIS, GROWTH_FOR_PROOFS);
         }
         int least = Integer.MAX_VALUE;
         for (ScheduledJob job : task.waiters) {
-            least = Math.min(least, job.counting.staleness(patienceMillis(run, job)));
+            least = Math.min(least, job.counting.staleness(patienceMillis(run, job), GROWTH_FOR_COUNTS));
         }
         return least;
     }

@@ -17,11 +17,11 @@ Only the last was built. The others were reasoned from that timeline.
 
 ## The design
 
-- **Staleness** counts the processor time since the last verdict, in steps of four. Within one owner, less stale work goes first and takes the cores of staler work. Owners' shares do not change by it.
+- **Staleness** counts the processor time since the last verdict, in steps of two for proofs and of four for counts. Within one owner, less stale work goes first and takes the cores of staler work. Owners' shares do not change by it.
   The deciders go by their own time. A count goes by its whole job's, or each of its hopeless tasks would have a first turn.
 - **Parking.** Proofs, walks and compositions already poll. `StopSignal` holds them there. Nothing is asked of a parked run, since it may hold its own locks. `ParkedRuns` ends the latest whenever the pool would pass half full,
   and the one who asks for memory waits for that. A parked proof of that line took about 13 MB of live heap (four of them, in one look), and is reckoned at 8 MB and 300 times its task.
-- A free core goes to an equally stale run that is parked at that core, before one that is parked elsewhere.
+- A free core goes to a run that is at most one step staler and is parked at that core, before one that is parked elsewhere.
 - **Seats.** A job that is set aside gives its driver's seat to an untried one. In a local check it stops counting as open, and if the heap is full it is dropped and read again after all others.
   A job with a time limit keeps its seat, since further jobs would use up its time.
 - A proof that has lost cores used to run on with all its threads until their pieces ended. They now rest in turn at their polls. Waiting for a core there could deadlock on a memo's lock.
@@ -36,10 +36,16 @@ Two nodes of two threads, as processes on a machine with a load of 30 to 110. Re
 | The `live` lines, the takt and an undecidable property, before the proofs' own changes of this round | 16 | 76 | Not in 190. All had 366 of 396 after 102 s. | 5 |
 | Only the undecidable property | 16 | 124 | 155 (1.26 times) | 8 |
 | All three, once `live` could be proved. It then has 114 more verdicts to find. | 12 | 65 | 141 (2.2 times) | 5 |
-@ROW@
+| The takt and the undecidable property, which is what then stayed open | 16 | 43 | 74 (1.73 times) | 2 |
+| **The same, with a patience of 3 s and steps of two,** in place of 5 s and four | 16 | 74 | 92 (1.24 times) | 5 |
+
+The last two rows are not comparable: the machine gave the later one about 0.7 of a core a thread, and the proofs had changed again. So the gain of the shorter turns is not shown alone.
+In the last plain night, 15 proofs gave way, and 13 went on where they were. Two began again on the other node, which cost about 15 of 200 processor seconds. One of them had gained a verdict just as it was stopped,
+and so was less stale than all that were parked at the free core. The step of tolerance came from that, and was not timed.
 No node exited, and no job was marked `STALLED`.
 
-A night without hopeless work: 12 revisions in a local check on two threads, with the commits before and after side by side, once. It took 78.4 and 78.8 s, and 187 and 190 s of processor time. The quiet machine was taken.
+A night without hopeless work: 12 revisions in a local check on two threads, with the commits before and after side by side, once, with the patience of 5 s. It took 78.4 and 78.8 s, and 187 and 190 s of processor time. The quiet machine was taken.
+With a heap of 400 MB, which holds six of them, a local check of 14 hopeless revisions had read all after 50 s, and showed 6,972 of their 7,476 verdicts.
 
 ## What failed, and wrong guesses
 
@@ -55,6 +61,6 @@ Three tests had pinned that work is never stopped. `DecidingTasksTest.aNightKeep
 ## Left
 
 - Judging, counting of edges and tracing after a search are not parked, since their workers are on several nodes. They go back to the last checkpoint, so they have at least 60 s, and as long as their search took.
-- Where nothing can be parked, a dear proof does about a third more work, and more with `--no-reuse`.
+- Where nothing can be parked, a dear proof may do up to three times its work, less what it finds in the store.
 - A new leader knows no staleness, so each revision has one more first turn.
 - A job that wants counts has its 60 s of hopeless count before its deciders compete, as before.

@@ -71,7 +71,7 @@ final class CoreSharing {
             }
         }
 
-        /** A parked run loses its work if it goes on elsewhere. So a free core goes to its like that is parked at that core, if there is one. */
+        /** A parked run loses its work if it goes on elsewhere. So a free core goes to one that is parked at that core, and is hardly staler, if there is one. */
         Change atHome(Change change) {
             if (change.run.attempt != null || change.run.parkedOn == null || isAtFreeCore(change)) {
                 return change;
@@ -79,7 +79,7 @@ final class CoreSharing {
             Optional<Change> like = parked.stream()
                     .filter(other -> other.demand.owner().equals(change.demand.owner())
                             && other.demand.needed() == change.demand.needed()
-                            && other.demand.staleness() <= change.demand.staleness()
+                            && other.demand.staleness() <= change.demand.staleness() + 1
                             && isAtFreeCore(other))
                     .findFirst();
             like.ifPresent(parked::remove);

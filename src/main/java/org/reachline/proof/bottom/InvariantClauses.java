@@ -53,11 +53,13 @@ final class InvariantClauses {
     private void addNotAbove(Int2LongMap equation, int sign, int[] limits) {
         List<Term> terms = new ArrayList<>();
         long room = -sign * equation.get(CONSTANT);
-        for (int place : equation.keySet().intStream().sorted().toArray()) {
+        for (int place : equation.keySet()
+                .intStream()
+                .filter(own -> own != CONSTANT)
+                .sorted()
+                .toArray()) {
             long weight = sign * equation.get(place);
-            if (place == CONSTANT) {
-                continue;
-            } else if (weight > 0) {
+            if (weight > 0) {
                 long least = 0;
                 for (Test level : literals.levelsOf(place)) {
                     terms.add(new Term(marking.of(level), Math.multiplyExact(weight, level.threshold() - least)));
@@ -72,7 +74,7 @@ final class InvariantClauses {
                     if (level.threshold() <= most) {
                         terms.add(new Term(
                                 -marking.of(level), Math.multiplyExact(-weight, most - level.threshold() + 1)));
-                        most = level.threshold() - 1;
+                        most = level.threshold() - 1L;
                     }
                 }
             }

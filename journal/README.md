@@ -128,6 +128,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Three misses: the leader's thread, a lost leader and a stuttering node](three-misses-of-the-site.md)
 - [A quicker change of leader, and where a lost node's seconds go](a-quicker-change-of-leader.md)
 - [Mending a search](mending-a-search.md)
+- [A lost machine costs a search its share](recovering-a-share.md)
 - [Scaling untimed searches](scaling-untimed-searches.md)
 - [Saving a composition](saving-a-composition.md)
 - [One composition on many cores](one-task-on-many-cores.md)

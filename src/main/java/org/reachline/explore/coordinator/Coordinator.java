@@ -43,6 +43,9 @@ public final class Coordinator extends Actor {
     /** A search that is over by then was bounded. */
     private static final long PROOF_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** To mend a checkpoint takes the time of the holders that a load waits for, and a newer one mostly follows that at once. */
+    private static final long LOAD_BEFORE_MENDING_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     /** The effort for the paths of a search that has no verdict, or has spent its {@link TraceAllowance}. */
     private static final long MOST_VISITS_AFTER_FAILURE = 2_000_000;
 
@@ -198,13 +201,16 @@ public final class Coordinator extends Actor {
             handle.showSightings(ledger.sightings());
         }
         result.refresh();
-        mender.advance();
+        Progress.Phase phase = handle.progress().phase();
+        boolean loads = phase == Progress.Phase.PREPARING || phase == Progress.Phase.RESTORING;
+        if (!loads || session.nanoTime() - startNanos > LOAD_BEFORE_MENDING_NANOS) {
+            mender.advance();
+        }
         if (tracing != null) {
             traceSome(tracing);
             return 0;
         }
         recovery.advance();
-        Progress.Phase phase = handle.progress().phase();
         if (searching && (phase == Progress.Phase.COUNTING || phase == Progress.Phase.JUDGING)) {
             // A worker answers no poll while it counts one large set.
             handle.show(ledger.unanswered(

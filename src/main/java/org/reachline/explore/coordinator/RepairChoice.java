@@ -17,12 +17,11 @@ record RepairChoice(StateSpace space, Muster muster, Optional<Checkpoints.Saved>
     /** To load a whole checkpoint takes as long as to make about a quarter of its states again. */
     private static final double WORTH_GOING_BACK = 4.0 / 3;
 
-    // Packed states are not loaded if they are so few, or so quick to find. Either way the group has them again about
-    // as soon, and searches
-    // meanwhile. It also keeps its whole history, with which it needs no checkpoint at a later loss, however many
-    // copies that takes.
-    private static final double LARGEST_PART_NOT_LOADED = 1.0 / 24;
-    private static final long MOST_NANOS_TO_FIND = 700;
+    /**
+     * One holder takes about this long for each packed state of a lost owner, and all wait for it. If the group finds the lost states again as
+     * soon, it loads none. It then also keeps its whole history, with which it needs no checkpoint at a later loss, however many copies that takes.
+     */
+    private static final double NANOS_TO_SERVE_STATE = 250;
 
     /** Returns the best use of the survivors, or nothing if the search should rather do without their tables. */
     Optional<RepairPlan> choose() {
@@ -43,9 +42,8 @@ record RepairChoice(StateSpace space, Muster muster, Optional<Checkpoints.Saved>
     private boolean needsNoLoad(SurvivingOwners survivors) {
         Manifest kept = survivors.asCheckpoint();
         double lost = survivors.lostPart();
-        boolean quick = (1 - lost) * (double) kept.busyNanos() < (double) MOST_NANOS_TO_FIND * (double) kept.states();
-        return !space.refiresFromTables()
-                && (survivors.areIntact() || (lost > 0 && (lost <= LARGEST_PART_NOT_LOADED || quick)));
+        boolean quick = lost * (double) kept.busyNanos() < NANOS_TO_SERVE_STATE * (double) kept.states();
+        return !space.refiresFromTables() && (survivors.areIntact() || (lost > 0 && quick));
     }
 
     /** Returns the plan in which the survivors keep all their states, and the lost shards are loaded. */

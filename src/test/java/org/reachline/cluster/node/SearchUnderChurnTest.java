@@ -131,13 +131,14 @@ class SearchUnderChurnTest {
 
     @Test
     void aSurvivorThatIsSlowAtTheFaultKeepsItsPlace() {
-        submitAndFillTwoNodes();
+        submitAndFillOneNode();
         SimulatedAttempt first = attempt();
         List<SimulatedNode> workers = cluster.nodes.subList(3, 6).stream()
                 .filter(node -> !node.peer.equals(first.seats.getFirst().peer()))
                 .toList();
         workers.getFirst().measuredSpeed = 0.2;
-        cluster.time.pass(4_000);
+        cluster.time.pass(1_500);
+        assertThat(first.seats).hasSize(6);
 
         workers.getLast().kill();
 
@@ -147,7 +148,7 @@ class SearchUnderChurnTest {
 
     @Test
     void aSurvivorKeepsItsPlaceThoughItsCoreIsNowDueToOtherWork() {
-        submitAndFillTwoNodes();
+        submitAndFillOneNode();
         SimulatedAttempt first = attempt();
         cluster.submit(
                 "bob",
@@ -204,12 +205,10 @@ class SearchUnderChurnTest {
         cluster.time.pass(3_000);
     }
 
-    private void submitAndFillTwoNodes() {
+    private void submitAndFillOneNode() {
         submit(SimulatedTask.search(0, 1e5, 1_000).withBytesPerState(10));
         assertThat(cluster.time.runUntil(
-                        () -> attempt().progress().memoryBytes()
-                                > 2 * lastOwner().memoryBytes(),
-                        600_000))
+                        () -> attempt().progress().memoryBytes() > lastOwner().memoryBytes(), 600_000))
                 .isTrue();
     }
 

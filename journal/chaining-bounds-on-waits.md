@@ -45,7 +45,7 @@ The factory's waits are proved before any of this is tried. Three faulty revisio
 ## Checks
 
 `ChainedBoundsTest` tries only these slices, against the plain definitions. On 1,200 random chains, 2,265 bounds came from limits, 1,806 of them exact and none too low. On 900 random arbiters none was too low.
-I removed 28 side conditions, one at a time, and a test failed for 25. For three I found no model: no limits beside a loop of urgent switches, no bound for later stays that came to need the excuse,
+I removed 32 side conditions, one at a time, and a test failed for 29. For three I found no model: no limits beside a loop of urgent switches, no bound for later stays that came to need the excuse,
 and a turn that begins exactly at the least pause. `RegroupedWaitsTest` gets the same bounds from basic, composite, mixed and flat stations, in shuffled orders.
 
 ## What still stands in the way

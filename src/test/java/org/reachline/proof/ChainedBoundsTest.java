@@ -152,7 +152,7 @@ class ChainedBoundsTest {
             """)
     void eachUserComesOnceWithinAWaitOnlyIfItsPauseIsLonger(
             boolean holds, int pause, @Nullable String inside, @Nullable String rest) {
-        compare("""
+        Board board = compare("""
                 module User(hold, pause, early) { input condition granted  output condition request = asking or using
                   place resting = 1 - early, asking = early, using
                   transition ask : resting[pause, pause] -> asking  transition begin : asking -> using when granted
@@ -169,8 +169,25 @@ class ChainedBoundsTest {
                 .replace("CLAIM", "property claim : u1.asking leads to u1.using within 6")
                 .replace("N {", "configuration N extends M {"));
 
-        assertThat(proofs.count("bounded")).isEqualTo(holds ? 1 : 0);
-        assertThat(proofs.contains(GrowingSlice.WITH_TURNS)).as("%s", proofs).isEqualTo(holds);
+        assertThat(LadderRuns.proofOf(board, "claim").map(Ruling.Passed::provedBy))
+                .isEqualTo(Optional.of(GrowingSlice.WITH_TURNS).filter(_ -> holds));
+    }
+
+    @Test
+    void aGateWithoutPlacesMakesNoStandOfItsCell() {
+        compare("""
+                module Gate { input event enters  output event leaves = pass  transition pass : -> on enters }
+                module Drill { input event go  output event done = finish  place idle = 1, busy
+                  transition start : idle -> busy on go  transition finish : busy[2, 3] -> idle }
+                module Cell { input event go  output event done = drill.done  instance gate : Gate  instance drill : Drill
+                  connect go -> gate.enters  connect gate.leaves -> drill.go }
+                module Feed { input event done  output event go = send  place ready = 1, waiting, spare, more
+                  transition send : ready[1, 1] -> waiting  transition back : waiting -> ready on done
+                  property claim : send leads to back }
+                configuration M { instance feed : Feed  instance cell : Cell  connect feed.go -> cell.go  connect cell.done -> feed.done }
+                """);
+
+        assertThat(proofs.size()).as("%s", proofs).isGreaterThan(proofs.count("bounded"));
     }
 
     /** The user never asks, or always does. */

@@ -41,7 +41,7 @@ final class Stands {
         for (int mode = 0; mode < stations.size(); mode++) {
             Stands finder = new Stands(model.configurations().get(mode));
             stations.get(mode).stream()
-                    .filter(station -> station.children().size() > 1 && seen.add(station.path()))
+                    .filter(station -> StationFinder.Contents.of(station).isComposite() && seen.add(station.path()))
                     .flatMap(station -> finder.standsOf(station).stream())
                     .forEach(stand -> paths.add(stand.path()));
         }

@@ -168,6 +168,9 @@ final class Evacuation {
 
     /** Whether a slow spell has so far cost a search less than leaving the node would. Most spells end before that. */
     private static boolean mayPass(WorkerHost host, Attempt attempt, boolean inPlace, long nowMillis) {
+        if (HandOver.isResuming(attempt) && !barelyRuns(host)) {
+            return true;
+        }
         int factor = inPlace || host.relativeSpeed >= BEARABLE_FROM ? 1 : HAND_OVER_PER_RESTART;
         return factor * delayMillis(host, nowMillis) < (double) HandOver.millisOf(attempt);
     }

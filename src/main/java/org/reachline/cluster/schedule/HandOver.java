@@ -22,11 +22,24 @@ final class HandOver {
     private long owedMillis;
     private long askedAtMillis;
 
-    /** Returns for how long a search stands still if a member of the usual speed leaves it. */
+    /** Returns for how long a search stands still if a member of the usual speed leaves it. One that goes on after a fault has yet to show its states. */
     static long millisOf(Attempt attempt) {
-        return attempt.progress.phase() == Progress.Phase.SEARCHING
-                ? attempt.progress.memoryBytes() / attempt.cores() / BYTES_PER_MILLI
-                : 0;
+        long bytes = attempt.progress.phase() == Progress.Phase.SEARCHING
+                ? attempt.progress.memoryBytes()
+                : isResuming(attempt)
+                        ? Math.max(
+                                attempt.progress.memoryBytes(),
+                                attempt.run.history.progress().memoryBytes())
+                        : 0;
+        return bytes / attempt.cores() / BYTES_PER_MILLI;
+    }
+
+    /** Whether it is getting its states back. A change of its group would only take effect afterwards. */
+    static boolean isResuming(Attempt attempt) {
+        return attempt.progress.phase() == Progress.Phase.RESTORING
+                || (attempt.progress.phase() == Progress.Phase.PREPARING
+                        && attempt.run.retries.any()
+                        && !attempt.run.composes());
     }
 
     /** Notes that an attempt should shrink to so many cores, and tells whether it is to do so now. */

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
 
 /** Work leaves the nodes that are slow or being stopped. */
 class EvacuationTest {
@@ -78,6 +79,29 @@ class EvacuationTest {
         cluster.time.pass(35_000);
 
         assertThat(search.group.moves - movesBefore).isEqualTo(moves);
+    }
+
+    @Test
+    void aSearchKeepsAMemberThatIsSlowWhileItGoesOnAfterAFault() {
+        cluster.submit(
+                "ann",
+                new CheckOptions(false, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000),
+                List.of(SimulatedTask.of(0, 1e10).withBytesPerState(7)));
+        cluster.time.pass(100_000);
+        memberBeside(cluster.attempts.getLast()).crash();
+        assertThat(cluster.time.runUntil(
+                        () -> cluster.attempts.getLast().progress().phase() == Progress.Phase.RESTORING, 60_000))
+                .isTrue();
+        SimulatedAttempt next = cluster.attempts.getLast();
+        SimulatedNode slow = memberBeside(next);
+
+        setSpeed(slow, 0.38);
+        cluster.time.pass(3_000);
+        setSpeed(slow, 1);
+        cluster.time.pass(20_000);
+
+        assertThat(next.running()).isTrue();
+        assertThat(next.group.members()).contains(slow.life());
     }
 
     /** Each member comes to hold about half a gigabyte. */

@@ -84,6 +84,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Levels and their order for plain nets](ordering-plain-nets.md)
 - [Composition invented events](invented-events.md)
 - [What proofs pay for, and where they poll](what-proofs-pay-for.md)
+- [The order and the cost of the ladder](the-order-and-cost-of-the-ladder.md)
 
 ## Exploring with clocks
 

@@ -12,6 +12,7 @@ import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Resources;
 import org.reachline.model.language.ModelReader;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.walk.WalkDecider;
 
@@ -82,6 +83,21 @@ class SafetySlicesTest {
 
             assertThat(openIn(text)).as(text).isEmpty();
         }
+    }
+
+    @Test
+    @KnownIssue(because = "which station keeps the invariant depends on the past", failsWith = "what stays open")
+    void anInvariantThatAnyOfManyStationsKeepsIsProved() {
+        assertThat(openIn("""
+                module Washer { input condition asks[1..14]  output event done = finish  place ready = 1, running
+                  transition start : ready -> running when any k in 1..14 : asks[k]  transition finish : running[4000, 4600] -> ready }
+                module Vat(time) { input event washed  output condition asks = open  place shut = 1, filling, open
+                  transition fill : shut[time, 2 * time] -> filling  transition ask : filling[time, time + 500] -> open
+                  transition close : open -> shut on washed }
+                configuration Shop { instance washer : Washer  instance vat[k in 1..14] : Vat(900 + 137 * k)
+                  for k in 1..14 { connect vat[k].asks -> washer.asks[k]  connect washer.done -> vat[k].washed }
+                  invariant contained : washer.running implies any k in 1..14 : vat[k].open }
+                """)).as("what stays open").isEmpty();
     }
 
     @Test

@@ -47,9 +47,6 @@ public final class CoverSearch {
     private @Nullable CoverGraph graph;
     private long work;
 
-    /** One more than the newest marking that it has gone on from. */
-    private int expanded;
-
     /** @param mostWork counts the moves from zones, each of which takes some tenths of a microsecond */
     public CoverSearch(CoverNet net, MemoryAccount memory, long mostWork) {
         this.net = net;
@@ -79,11 +76,6 @@ public final class CoverSearch {
     /** Whether nearly each marking has had one zone at a time, so that a search with hulls would cost the same. */
     public boolean hasFewZones() {
         return zones.stream().mapToLong(lists -> lists.furtherZones).sum() * MARKINGS_PER_FURTHER_ZONE < markings();
-    }
-
-    /** Returns the part of its markings that it has met, but not yet gone on from. That part falls as a search nears its end. */
-    public double frontier() {
-        return 1 - (double) expanded / Math.max(1, markings());
     }
 
     void spend(long more) {
@@ -163,7 +155,6 @@ public final class CoverSearch {
     }
 
     private void expand(CoverGraph graph, ZoneStepper stepper, int tag, int source) {
-        expanded = Math.max(expanded, source + 1);
         int rows = stepper.startFrom(source, tag);
         int size = rows * rows;
         ZoneLists lists = zonesOf(tag);

@@ -2,6 +2,7 @@ package org.reachline.proof;
 
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,8 @@ final class Errand {
             return false;
         } finally {
             if (obstacle != null) {
-                board.noteObstacle(questions, obstacle.get(), effort.ordinal() * WEIGHT_OF_PASS + weight);
+                int passes = EnumSet.range(Effort.SLICES, effort).size();
+                board.noteObstacle(questions, obstacle.get(), passes * WEIGHT_OF_PASS + weight);
             }
         }
     }

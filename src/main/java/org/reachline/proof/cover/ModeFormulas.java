@@ -3,7 +3,6 @@ package org.reachline.proof.cover;
 import static java.util.Objects.requireNonNull;
 
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Formula;
 
@@ -21,7 +20,7 @@ final class ModeFormulas {
     private final @Nullable PackedFormula[] arrivals;
 
     /** Where each option of an interface is enabled, and each switch surely open. */
-    private final Map<Formula, PackedFormula> sure = new IdentityHashMap<>();
+    private final IdentityHashMap<Formula, PackedFormula> sure = new IdentityHashMap<>();
 
     ModeFormulas(CoverMode mode, MarkingFields fields, SearchMeter meter) {
         this.mode = mode;

@@ -25,7 +25,7 @@ import org.reachline.proof.bottom.ReachProver;
  */
 final class StoredProver {
     /** Raise the version when a prover may give another answer for the same line. */
-    private static final String KIND = "bottom components 1\n";
+    private static final String KIND = "bottom components 2\n";
 
     private final FlatLine line;
     private final Store store;

@@ -104,6 +104,13 @@ class BottomTrapsTest {
                         "keep all",
                         ""),
                 new Trap(
+                        "a switch keeps a clock that is past the target's way out",
+                        twoModes("""
+                        place a = 1, b = 1, c  transition open : b[9, inf] -> c  transition goal : a[0, 5] -> a when c
+                        transition early : a[2, 2] -> a when go  transition late : a[%1$s, %1$s] -> a when not go""", "property p : " + LIVE, "switch forth : One -> Two keep all", ""),
+                        "4",
+                        "2"),
+                new Trap(
                         "two windows never meet",
                         alone("place a = 1, b = 1  transition goal : a[3, inf] + b[0, %s] -> a + b"),
                         "2",

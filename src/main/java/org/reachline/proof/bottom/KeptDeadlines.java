@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.reachline.model.Rules;
 import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
@@ -16,7 +17,7 @@ import org.reachline.proof.line.LineSwitch;
 
 /**
  * Finds the windows that are never missed. A clock starts at 0 whenever the tokens of its place change, and cannot pass a value at which some
- * transition is due whatever the other places hold. A switch that keeps the clock must come from a mode in which the same is true. Immutable.
+ * transition is due whatever the other places hold. A switch that keeps the clock must come from a mode in which it cannot pass that same value. Immutable.
  */
 final class KeptDeadlines {
     /** Guards that make more tests between them are not taken to cover all cases. */
@@ -27,8 +28,8 @@ final class KeptDeadlines {
 
     /** While a place has so many tokens, its clock is at most this. */
     private record Deadline(int place, int weight, long latest) {
-        Deadline(Take take) {
-            this(take.place(), take.weight(), take.latest());
+        boolean followsFrom(Set<Deadline> others) {
+            return others.stream().anyMatch(own -> own.place == place && own.weight == weight && own.latest <= latest);
         }
     }
 
@@ -40,7 +41,7 @@ final class KeptDeadlines {
             for (LineSwitch change : switches) {
                 Set<Deadline> before = kept.get(change.source());
                 dropping |= kept.get(change.target())
-                        .removeIf(own -> change.keptClocks().get(own.place) && !before.contains(own));
+                        .removeIf(own -> change.keptClocks().get(own.place) && !own.followsFrom(before));
             }
         }
     }
@@ -52,8 +53,9 @@ final class KeptDeadlines {
             some.set(
                     index,
                     transitions.get(index).takes().stream()
-                            .allMatch(take ->
-                                    !take.hasDeadline() || kept.get(mode).contains(new Deadline(take))));
+                            .allMatch(take -> !take.hasDeadline()
+                                    || new Deadline(take.place(), take.weight(), take.latest())
+                                            .followsFrom(kept.get(mode))));
         }
         return some;
     }
@@ -67,22 +69,24 @@ final class KeptDeadlines {
         Set<Deadline> kept = new HashSet<>();
         for (Transition transition : transitions) {
             for (Take take : transition.takes()) {
-                if (take.hasDeadline() && isKept(take, leaving.getOrDefault(take.place(), List.of()), rules)) {
-                    kept.add(new Deadline(take));
+                if (take.hasDeadline()) {
+                    stopsOf(take, leaving.getOrDefault(take.place(), List.of()), rules)
+                            .forEach(moment -> kept.add(new Deadline(take.place(), take.weight(), moment)));
                 }
             }
         }
         return kept;
     }
 
-    private static boolean isKept(Take take, List<Transition> leaving, Rules rules) {
+    /** Returns the values up to the end of a window at which some transition is due, whatever the other places hold. */
+    private static LongStream stopsOf(Take take, List<Transition> leaving, Rules rules) {
         List<Transition> able = leaving.stream()
                 .filter(own -> own.takes().getFirst().weight() <= take.weight())
                 .toList();
         return able.stream()
                 .mapToLong(own -> firstDue(own.takes().getFirst(), rules))
                 .filter(moment -> moment <= take.latest())
-                .anyMatch(moment -> alwaysHolds(TokenConditions.join(
+                .filter(moment -> alwaysHolds(TokenConditions.join(
                         false,
                         able.stream()
                                 .filter(own -> firstDue(own.takes().getFirst(), rules) <= moment

@@ -42,6 +42,9 @@ public final class LocalChecker implements AutoCloseable {
     /** Models are read only as they are needed to keep the threads busy, since each takes room. Those that are set aside do not count. */
     private static final int OPEN_JOBS_PER_THREAD = 4;
 
+    /** A model's first walks tell whether it is faulty. It then needs a minute, which must not begin at the night's end. */
+    private static final int OPEN_JOBS_PER_THREAD_FOR_VERDICTS = 16;
+
     /** These read models faster than their tasks are answered. More only slow each other while the code is cold. */
     private static final int MOST_DRIVER_THREADS = 8;
 
@@ -50,7 +53,7 @@ public final class LocalChecker implements AutoCloseable {
     private final LocalEngine engine;
     private final OneNodeCluster cluster;
     private final DriverThreads drivers;
-    private final int maxOpenJobs;
+    private final int threads;
     private final Set<Job> unfinished = ConcurrentHashMap.newKeySet();
     private final AtomicInteger submitted = new AtomicInteger();
 
@@ -112,7 +115,7 @@ public final class LocalChecker implements AutoCloseable {
         long startNanos = System.nanoTime();
         cluster = new OneNodeCluster(
                 engine, threads, memoryBytes, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
+        this.threads = threads;
         drivers = new DriverThreads(Math.min(threads, MOST_DRIVER_THREADS));
     }
 
@@ -146,12 +149,18 @@ public final class LocalChecker implements AutoCloseable {
     }
 
     private void openMore() {
-        while (openJobs < maxOpenJobs && !waiting.isEmpty()) {
+        while (!waiting.isEmpty() && openJobs < mostOpenJobs(waiting.element().options())) {
             Check check = waiting.remove();
             if (!check.result().isDone()) {
                 open(check);
             }
         }
+    }
+
+    /** A time limit runs while an open job waits for cores. */
+    private int mostOpenJobs(CheckOptions options) {
+        boolean walksFirst = options.verdictsOnly() && options.timeLimitMillis() == 0;
+        return threads * (walksFirst ? OPEN_JOBS_PER_THREAD_FOR_VERDICTS : OPEN_JOBS_PER_THREAD);
     }
 
     private void open(Check check) {

@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -412,6 +414,24 @@ class DecidingDriverTest {
                     .containsExactly("press.back in Day");
         }
         assertThat(Defects.drain()).isNotEmpty();
+    }
+
+    @Test
+    void aNightThatWantsVerdictsIsReadWhileItsFirstModelsAreStillProved() throws InterruptedException {
+        CountDownLatch unread = new CountDownLatch(24);
+        try (LocalChecker checker = checker(ENDLESS)) {
+            for (long left = unread.getCount(); left > 0; left--) {
+                var _ = checker.check(
+                        "model",
+                        () -> {
+                            unread.countDown();
+                            return parse(SOUND);
+                        },
+                        TOO_FEW_STATES.withVerdictsOnly(true));
+            }
+
+            assertThat(unread.await(1, TimeUnit.MINUTES)).isTrue();
+        }
     }
 
     @Test

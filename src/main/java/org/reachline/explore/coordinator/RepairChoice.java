@@ -29,11 +29,10 @@ record RepairChoice(StateSpace space, Muster muster, Optional<Checkpoints.Saved>
         Optional<RepairPlan> possible = muster.survivorsFor(null)
                 .filter(survivors -> survivors.areIntact() || survivors.recallStart())
                 .map(survivors -> new RepairPlan(survivors, Optional.empty(), false, new BitSet(), none, false));
-        Optional<RepairPlan> fromNothing = possible.filter(plan -> !isWellBehind(plan.survivors(), none));
-        return fromNothing
-                .filter(plan -> needsNoLoad(plan.survivors()))
+        return possible.filter(plan -> needsNoLoad(plan.survivors())
+                        && !isWellBehind(plan.survivors(), 1 - plan.survivors().lostPart(), none))
                 .or(() -> onward(none, possible.isEmpty()))
-                .or(() -> fromNothing)
+                .or(() -> possible.filter(plan -> !isWellBehind(plan.survivors(), 1, none)))
                 .or(() -> rollback(none))
                 .or(() -> onward(patience, true).filter(_ -> possible.isEmpty()))
                 .or(() -> rollback(patience).filter(_ -> possible.isEmpty()));
@@ -70,11 +69,11 @@ record RepairChoice(StateSpace space, Muster muster, Optional<Checkpoints.Saved>
         return plan.unreachableFiles(space).isEmpty();
     }
 
-    /** A search that has started again under another encoding is ahead of its earlier checkpoints, whatever they hold. */
-    private boolean isWellBehind(SurvivingOwners survivors, ReaderPatience waiting) {
+    /** Compares their states with some part of the checkpoint's. A search that has started again under another encoding is ahead of its earlier checkpoints, whatever they hold. */
+    private boolean isWellBehind(SurvivingOwners survivors, double part, ReaderPatience waiting) {
         Manifest kept = survivors.asCheckpoint();
         return newest.map(Checkpoints.Saved::manifest)
-                .filter(saved -> saved.states() > WORTH_GOING_BACK * kept.states()
+                .filter(saved -> part * (double) saved.states() > WORTH_GOING_BACK * (double) kept.states()
                         && (Arrays.equals(saved.encoding(), kept.encoding()) || saved.busyNanos() > kept.busyNanos())
                         && saved.files().stream().allMatch(waiting::mayReach))
                 .isPresent();

@@ -12,6 +12,7 @@ import org.reachline.explore.shard.Stretches;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.states.part.GraphManifest;
+import org.slf4j.LoggerFactory;
 
 /** Gathers the workers for each start of an attempt's search, and hands them to a new {@link SearchController}. Used by the coordinator's thread. */
 final class SearchStarts {
@@ -58,6 +59,11 @@ final class SearchStarts {
     void afterFault() {
         Runnable doWithout = () -> parts.roster().dismissAll(this::startWithoutTables);
         parts.roster().muster(parts.handle().members(), muster -> {
+            LoggerFactory.getLogger(SearchStarts.class)
+                    .debug(
+                            "{} of {} workers have kept tables",
+                            muster.reports().size(),
+                            muster.workers().size());
             if (muster.survivorsFor(null)
                     .filter(SurvivingOwners::lackSeveralNodes)
                     .isPresent()) {

@@ -36,7 +36,7 @@ final class LostShards {
             for (int word = 1; word < words; word++) {
                 states[front + word] = states[at + word];
             }
-            front += words * ((int) (shards[shard >>> 6] >>> shard) & 1 ^ unwantedBit);
+            front += words * (((int) (shards[shard >>> 6] >>> shard) & 1) ^ unwantedBit);
         }
         return front / words;
     }

@@ -83,11 +83,13 @@ class RepairPlanTest {
 
     /** The survivors have 300 of 400 states. */
     @ParameterizedTest
-    @CsvSource({"200, false", "2000, true"})
-    void packedStatesAreLoadedOnlyIfTheyAreSlowToFind(long nanosPerState, boolean loaded) {
+    @CsvSource({"200, 0, false", "2000, 0, true", "200, 420, false", "200, 4000, true"})
+    void packedStatesAreLoadedOnlyIfTheyAreSlowToFindOrSavedFarAhead(
+            long nanosPerState, long savedStates, boolean loaded) {
         StateSpace packed = new PackedSpace(Task.of(Models.markedCounters()));
 
-        RepairPlan plan = choose(packed, List.of(ID), 400 * nanosPerState, SAVED.manifest())
+        RepairPlan plan = choose(
+                        packed, List.of(ID), 400 * nanosPerState, manifestOf(new byte[0], new byte[0], savedStates, 0))
                 .orElseThrow();
 
         assertThat(plan.checkpoint().isPresent()).isEqualTo(loaded);

@@ -65,7 +65,7 @@ Afterwards the states must equal those that are counted and those that are pendi
 
 | The lost shards come | When |
 |---|---|
-| From nothing | Packed states that take under 700 ns to find, or at most 1/24 of all shards; or no copy can be read. The history then stays whole, so any later loss needs no copy either. |
+| From nothing | Packed states that the group finds again as soon as one holder could serve them, at 250 ns each; or no copy can be read. The history then stays whole, so any later loss needs no copy either. |
 | From the checkpoint | Otherwise. Sets whose files are gone begin empty alone, and only they are refired from all tables. The survivors remember which those were (`SearchPast.Contained`). |
 | From the checkpoint, after the survivors have removed their later states | Packed states without a history. This is what is left of the rollback: one step of the same repair. Expanding those states without hints would cost five times as much. |
 | From holders that are awaited, with all tables kept | Packed states without a history or a copy at hand. If the holders stay away, the search starts again. Going through all kept states without hints would take three to seven times as long as that. |
@@ -79,7 +79,47 @@ It found an old way to lose work: a search that ran out of memory went back to t
 **Copies** go to the node that is half the group away by name. Nodes then keep each other's, so three losses of twelve take some pair in 27% of all cases, for 49% in a ring, and a rack of neighbours takes none.
 Only packed states without a history cannot do without a file. So those get a third copy after three minutes, or after a fault that took several nodes.
 
-@@RESULTS
+## Results
+
+Every count was exact. [The other entry](a-slow-machine.md) has the runs on separate machines, with the table of where their time went.
+
+On a quiet machine of 32 cores, six nodes of one thread searched Kanban 9, and one was killed or paused for 10 s at 60% of the states. The builds took turns.
+
+| Seconds | Before | After |
+|---|---|---|
+| Calm | 20.1, 18.4, 16.4 | 18.9, 17.1, 17.2 |
+| A kill | 26.3, 25.5, 21.5 | 25.6, 21.7, 21.5 |
+| A pause | 32.8, 33.1, 31.7 | 29.6, 26.6, 26.0 |
+| All stand still for the repair | 2.8 to 4.4 | 1.3 to 1.8 |
+
+In the first of those kills the new build went on with four owners of six, and not five. I did not find out why.
+
+| Change | Its gain alone, from single runs |
+|---|---|
+| Repairing forwards, with hints | On 64 machines one loss holds all for 1.5 to 2 s, for 27. The rows above are mostly this too. |
+| Finding cheap states again, in place of a load | Twelve of 63 machines: the stand fell from 20 s to 2 or 3. |
+| Recycled credit | 1.3 to 1.5e8 states took 6.1 s to load on five local nodes, for 10.2. The machine was less busy too, so this is an upper bound. |
+| Loads that go on | In the simulation such searches end, and without it none did within 100 attempts. Not timed on processes. |
+| Seating all holders of tables | A sixth of the shards less to make again, in one of three local kills |
+| Partial loads, the places of copies, the third copy, the wider window | Shown by the simulation and by counting. Not timed. |
+
+`chaos.py` ran 33 checks under 77 faults with 17 repairs, and found no difference from the calm answers.
+
+## What is missed, and the limit
+
+| Aim | Now | Limit |
+|---|---|---|
+| A load at a fifth of finding | About a half in processor time. On machines a load is no quicker than finding, or slower. | The insertion, and the one holder |
+| Kanban 12 on 64, a fault every 30 s: 1.5 times | 72, 76 and 77 s, for 54 to 69 calm: met | |
+| Twelve at once, and then the same: 2 times | 154 s, and 142 with a load. It had 94% of its states at 60 s. | One slow machine then worked alone on its equal part of the remade shards. The deal does not know the speeds. |
+| Six nodes, a fault every 30 s: 1.5 times | **Missed.** On machines Kanban 10 had 84 and 99% after 308 s, for about 120 calm. The loop on diagrams had 95% after 660 s, as before, for about 300. Local nodes ended it after 450 s and 14 faults. Vehicles took 160 s, and 112 before, for 62; those are single runs on different machines, and I have not ruled out a loss. | A fault takes a fifth of all work so far. To get that back takes a fifth of the time so far, by finding or loading, so past 100 s of work it fills what a pause leaves of 30 s. |
+| A third of the workers each minute: 2 times | On twelve machines the loop took 1.3 to 1.5 times, vehicles 1.8, and Kanban 10 2.0 to 2.2. | |
+
+Of the loop's 450 s, 50 went to noticing pauses, 56 to repairs and 58 to checkpoints, and the group had four or five owners of six. Repairs are now an eighth. What would gain most next:
+
+1. Take back the tables of a node that wakes from a pause. It is mostly back two seconds after it was given up, long before its shards are made again.
+2. Deal lost shards by the owners' speeds.
+3. Keep the history through a move, and on disk when memory is short. After a move of a large untimed search, the next fault is a rollback, which took 36 s on 64 machines.
 
 ## What failed, and wrong guesses
 

@@ -41,6 +41,7 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.encoding.PackedGraphs;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomClaims;
@@ -882,6 +883,27 @@ class RepairTest {
         }
 
         assertThat(partly).isPositive();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "without a history, the survivors' hints may rely on any lost state",
+            failsWith = "the states that were kept")
+    void anUntimedSearchWithoutItsHistoryOutlastsTheLossOfAllCopiesOfAFile() {
+        Search search = new Search(Kind.SHORT_HISTORY, 0, Duration.ofMillis(200), MORE_COUNTERS);
+        search.startWithoutMoves();
+        search.runToPart(0.4);
+        search.runToNextCommit();
+        List<String> logs = search.world.node(search.group.removeLast()).disk.names().stream()
+                .filter(name -> name.contains("-log-"))
+                .toList();
+        search.world.peers.forEach(peer -> logs.forEach(search.world.node(peer).disk::delete));
+        search.goOn();
+        search.finish();
+
+        assertThat(search.attempt.outcome().join().work().resumedStates())
+                .as("the states that were kept")
+                .isPositive();
     }
 
     /** It has no history by then, so it could not do without any file. */

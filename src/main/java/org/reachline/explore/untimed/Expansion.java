@@ -61,9 +61,9 @@ final class Expansion {
         return expander.tallies();
     }
 
-    /** Keeps only the counts of what it has itself expanded since {@link #ownTallies} were these. */
+    /** Keeps only the counts of what it has itself expanded since {@link #ownTallies} were these. What is known to fire stays known. */
     void countSince(List<Tally> earlier) {
-        inherited = graph.newExpander().tallies();
+        subtract(inherited);
         subtract(earlier);
     }
 

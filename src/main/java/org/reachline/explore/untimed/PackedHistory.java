@@ -7,7 +7,6 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -207,7 +206,7 @@ final class PackedHistory implements AutoCloseable {
     }
 
     private static List<byte[]> mailOf(BitSet shards, List<Period> since, Function<Period, List<Mail>> list) {
-        Map<ShardMap, BitSet> theirOwners = new IdentityHashMap<>();
+        IdentityHashMap<ShardMap, BitSet> theirOwners = new IdentityHashMap<>();
         return since.reversed().stream()
                 .flatMap(period -> list.apply(period).stream())
                 .filter(mail -> theirOwners

@@ -25,6 +25,7 @@ import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.states.encoding.PackedGraphs;
+import org.reachline.states.graph.Tally;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -110,6 +111,20 @@ class PackedRepairTest {
 
             assertThat(group.finish()).as("seed %d", seed).isEqualTo(EXPECTED);
         }
+    }
+
+    /** A step that only an earlier repair has taken may be the only one of some transition. */
+    @Test
+    void aLaterRepairForgetsCountsButNoTransitionThatHasFired() {
+        Expansion counts = new Expansion(graphs.open(encoding));
+        counts.inherit(List.of(Tally.of(3, 4, new long[] {1}, false)));
+        counts.inheritFired(List.of(Tally.of(5, 6, new long[] {2}, false)));
+
+        counts.countSince(counts.ownTallies());
+
+        assertThat(counts.tallies().getFirst().fired()).containsExactly(3);
+        assertThat(counts.tallies().getFirst().edges()).isZero();
+        assertThat(counts.tallies().getFirst().weight()).isZero();
     }
 
     @Test

@@ -27,7 +27,7 @@ public final class ComparedLibraries {
 
     public Libraries ofRevision(Path revision) {
         Checkouts checkouts = Checkouts.of(revision, old);
-        return librariesOf(revision, checkouts, Set.of(checkouts.other()));
+        return librariesOf(checkouts, Set.of(checkouts.other()));
     }
 
     /** The old model is checked once for all its revisions, so each of them must give it the same files. Throws {@link IllegalArgumentException} if not. */
@@ -40,16 +40,16 @@ public final class ComparedLibraries {
         if (revisions.isEmpty()) {
             return Sources.collect(old, new Libraries(given));
         }
-        Sources first = Sources.collect(old, librariesOf(old, Checkouts.of(old, revisions.getFirst()), others));
+        Sources first = Sources.collect(old, librariesOf(Checkouts.of(old, revisions.getFirst()), others));
         if (revisions.size() == 1 || first.files().keySet().stream().allMatch(file -> file.endsWith(".tnces"))) {
             return first;
         }
         for (Path revision : revisions) {
             Checkouts pair = Checkouts.of(old, revision);
             checkArgument(
-                    contents(Sources.collect(old, librariesOf(old, pair, others)))
+                    contents(Sources.collect(old, librariesOf(pair, others)))
                                     .equals(contents(first))
-                            && !areHidden(librariesOf(old, pair, Set.of(pair.other())), first),
+                            && !areHidden(librariesOf(pair, Set.of(pair.other())), first),
                     "%s gets other types beside %s than beside the other revisions; compare that one in a command of its own",
                     old,
                     revision);
@@ -69,7 +69,7 @@ public final class ComparedLibraries {
                 model.files().values().stream().map(ByteBuffer::wrap).toList());
     }
 
-    private Libraries librariesOf(Path model, Checkouts checkouts, Set<Path> others) {
+    private Libraries librariesOf(Checkouts checkouts, Set<Path> others) {
         if (!checkouts.areApart()) {
             return new Libraries(given, List.of(), checkouts.own(), checkouts.other(), others);
         }

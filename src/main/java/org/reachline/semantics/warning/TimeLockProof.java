@@ -80,7 +80,7 @@ public final class TimeLockProof {
         return succeeds(net, rules, neverFired, new BitSet());
     }
 
-    /** @param growing the places that are not known to be bounded */
+    /** Does the same for a net with some places that are not known to be bounded. */
     public static boolean succeeds(Configuration net, Rules rules, List<Integer> neverFired, BitSet growing) {
         if (Arrays.stream(net.clockStops()).allMatch(stop -> stop == 0)) {
             return true;

@@ -9,6 +9,7 @@ import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.StateSpace;
 
 /** Makes spaces whose shards do something else in place of one method. */
+@SuppressWarnings("ReferenceEquality") // A proxy equals only itself.
 final class AlteredShards {
     private AlteredShards() {}
 

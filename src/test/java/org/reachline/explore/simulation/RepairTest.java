@@ -967,7 +967,7 @@ class RepairTest {
 
             int faults = 0;
             for (;
-                    faults < 100 && search.attempt.progress().phase() != Progress.Phase.SEARCHING || faults == 0;
+                    faults == 0 || (faults < 100 && search.attempt.progress().phase() != Progress.Phase.SEARCHING);
                     faults++) {
                 if (faults == 1) {
                     search.world.restart(search.world.node(search.group.getLast()));

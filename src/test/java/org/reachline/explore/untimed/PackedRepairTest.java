@@ -244,7 +244,7 @@ class PackedRepairTest {
             }
             BitSet lost = replace(victim, next);
             MemoryShards newcomer = (MemoryShards) owners.get(victim);
-            all().filter(owner -> owner != newcomer).forEach(owner -> owner.beginRestoring(1));
+            all().filter(owner -> !owner.equals(newcomer)).forEach(owner -> owner.beginRestoring(1));
             checkpoint.forEach(batch -> newcomer.restoreLost(lost, batch));
             deliverAll(owners);
             newcomer.noteCheckpoint();

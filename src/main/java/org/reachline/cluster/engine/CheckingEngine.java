@@ -79,6 +79,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public void beginToLeave() {
+        parking.beginToLeave();
         explorer.beginToLeave();
         store.beginToLeave();
     }

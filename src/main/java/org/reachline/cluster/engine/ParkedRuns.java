@@ -31,13 +31,15 @@ public final class ParkedRuns {
     /** A run that is ended frees its memory in far less than this. */
     private static final long ENDING_MILLIS = 2_000;
 
-    private record Parked(String task, long attempt, long heapBytes, TaskRun run) {}
+    private record Parked(String task, long attempt, long heapBytes, boolean decides, TaskRun run) {}
 
     private final MemoryPool memory;
     private final long roomBytes;
 
     /** By their {@link AttemptSpec#runName}. */
     private final SequencedMap<String, Parked> parked = new LinkedHashMap<>();
+
+    private boolean isLeaving;
 
     public ParkedRuns(MemoryPool memory) {
         this(memory, Runtime.getRuntime().maxMemory());
@@ -53,12 +55,18 @@ public final class ParkedRuns {
     synchronized boolean park(AttemptSpec attempt, int taskBytes, TaskRun run) {
         long heapBytes = LEAST_BYTES + BYTES_PER_TASK_BYTE * taskBytes;
         long takenBytes = parked.values().stream().mapToLong(Parked::heapBytes).sum();
-        if (run.stopSignal().isEmpty() || memory.isTight(0) || takenBytes + heapBytes > roomBytes) {
+        if (isLeaving || run.stopSignal().isEmpty() || memory.isTight(0) || takenBytes + heapBytes > roomBytes) {
             return false;
         }
         run.stopSignal().get().park();
         Optional.ofNullable(parked.put(
-                        attempt.runName(), new Parked(attempt.task().run(), attempt.number(), heapBytes, run)))
+                        attempt.runName(),
+                        new Parked(
+                                attempt.task().run(),
+                                attempt.number(),
+                                heapBytes,
+                                attempt.task().decides(),
+                                run)))
                 .ifPresent(earlier -> earlier.run.cancel());
         return true;
     }
@@ -87,6 +95,16 @@ public final class ParkedRuns {
     /** Ends a run that an attempt before this one has left, since it has gone on elsewhere. */
     public void abort(String runName, long attempt) {
         end((name, one) -> name.equals(runName) && one.attempt < attempt);
+    }
+
+    /** No further turn comes to a node that leaves. So it parks no more, its proofs end, and its compositions save their work and end. */
+    synchronized void beginToLeave() {
+        isLeaving = true;
+        end((_, one) -> one.decides);
+        for (Parked composition : parked.values()) {
+            composition.run.suspendComposing();
+            composition.run.stopSignal().orElseThrow().resume();
+        }
     }
 
     public void endAll() {

@@ -1,9 +1,11 @@
 package org.reachline.cluster.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -13,6 +15,7 @@ import org.reachline.check.RunRole;
 import org.reachline.check.TaskRun;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.platform.concurrent.StopSignal;
 import org.reachline.platform.memory.MemoryPool;
@@ -29,6 +32,7 @@ class ParkedRunsTest {
     private final class Proof implements TaskRun {
         final StopSignal signal = new StopSignal();
         final CompletableFuture<Answer> answer = new CompletableFuture<>();
+        boolean suspending;
 
         Proof(long bytes) {
             pool.reserve(bytes);
@@ -49,6 +53,11 @@ class ParkedRunsTest {
         @Override
         public Optional<StopSignal> stopSignal() {
             return Optional.of(signal);
+        }
+
+        @Override
+        public void suspendComposing() {
+            suspending = true;
         }
 
         @Override
@@ -88,6 +97,34 @@ class ParkedRunsTest {
         assertThat(parking.park(attempt(3), 1, unwanted)).isTrue();
         parking.discard(task.run());
         assertThat(unwanted.signal.isCancelled()).isTrue();
+    }
+
+    @Test
+    void aNodeThatLeavesKeepsNothingParked() {
+        Proof early = new Proof(1);
+        assertThat(parking.park(attempt(1), 1, early)).isTrue();
+
+        parking.beginToLeave();
+
+        assertThatThrownBy(early.answer::join).isInstanceOf(CancellationException.class);
+        assertThat(pool.usedBytes()).isZero();
+        Proof late = new Proof(1);
+        assertThat(parking.park(attempt(2), 1, late)).isFalse();
+        late.cancel();
+    }
+
+    @Test
+    void aCompositionThatIsParkedThereGoesOnToSaveItsWork() {
+        Proof run = new Proof(1);
+        TaskSpec composed = TaskSpec.of(new byte[1], CheckOptions.DEFAULT, "", Estimate.UNKNOWN);
+        AttemptSpec turn = new AttemptSpec("job", composed, 1, List.of(), List.of(), RunRole.COMPOSITION, false, false);
+        assertThat(parking.park(turn, 1, run)).isTrue();
+
+        parking.beginToLeave();
+
+        assertThat(run.suspending).isTrue();
+        assertThat(run.signal.stopsHere()).isFalse();
+        run.cancel();
     }
 
     private AttemptSpec attempt(long number) {

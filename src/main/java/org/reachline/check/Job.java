@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.reachline.model.task.Progress;
 
 /** The check of one model. Thread-safe, and no method blocks. */
@@ -13,10 +14,8 @@ public interface Job {
         return Progress.NONE;
     }
 
-    /** Completes if it has worked in vain for so long that untried jobs go before it. */
-    default CompletableFuture<Void> setAside() {
-        return new CompletableFuture<>();
-    }
+    /** Has a watcher, which must not block, told again and again how stale its work is. That is 0 unless untried jobs go before it, and one more for each turn in vain. */
+    default void watchStaleness(IntConsumer watcher) {}
 
     /** Ends the job as cancelled, unless it has ended. */
     void cancel();

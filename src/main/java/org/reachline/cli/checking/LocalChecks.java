@@ -35,7 +35,7 @@ import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.memory.JobBudget;
 
 /** Checks on this machine. The old model, if any, is checked once for all. A model that meets a full heap beside others is tried again alone,
- * and one that has given way to untried models is read again after them. */
+ * and one that has given way to others is read again for its next turn. */
 final class LocalChecks implements Checks {
     private final LocalChecker checker;
     private final CheckOptions options;
@@ -88,18 +88,16 @@ final class LocalChecks implements Checks {
             AtomicBoolean displaced = new AtomicBoolean();
             // The others wait for the old model's result in their seats.
             if (old == null || before != null) {
-                var _ = job.setAside()
-                        .thenRun(() -> seat.offer(() -> {
-                            displaced.set(true);
-                            finishers.execute(job::cancel);
-                        }));
+                job.watchStaleness(staleness -> seat.offer(staleness, () -> {
+                    displaced.set(true);
+                    finishers.execute(job::cancel);
+                }));
             }
             var _ = job.result().thenAccept(own -> {
                 if (displaced.get() && own.status() == Status.CANCELLED) {
                     Progress shown = job.progress();
                     progress = () -> shown;
-                    open.enterAgain(next -> attempt(next, spent));
-                    seat.leave();
+                    seat.leaveForNow(next -> attempt(next, spent));
                 } else {
                     conclude(own, seat);
                 }

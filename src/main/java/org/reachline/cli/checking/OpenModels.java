@@ -3,7 +3,11 @@ package org.reachline.cli.checking;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,16 +30,19 @@ final class OpenModels {
     private final Set<Seat> seats = new HashSet<>();
     private final Set<Seat> unread = new HashSet<>();
 
-    /** Those that have given their seats to untried models, and come in again after all of those. */
-    private final Queue<Consumer<Seat>> displaced = new ArrayDeque<>();
+    /** Those that have given up their seats. They come in again after all untried models, the least stale first. */
+    private final List<Displaced> displaced = new ArrayList<>();
 
     private long takenBytes;
+
+    private record Displaced(int staleness, Consumer<Seat> start) {}
 
     /** One model's part of the heap. */
     final class Seat {
         private long bytes = RESULT_BYTES;
         private boolean alone;
         private boolean leaving;
+        private int staleness;
         private @Nullable Runnable givingWay;
         private volatile boolean shared;
         private Future<?> awaited = CompletableFuture.completedFuture(null);
@@ -64,11 +71,23 @@ final class OpenModels {
             }
         }
 
-        /** Tells that the model has worked in vain for a while. The action, which must not block, is to make it leave if an untried one lacks room. */
-        void offer(Runnable action) {
+        /** Tells how stale the model's work is now. The action, which must not block, is to make it leave if a less stale one lacks room. */
+        void offer(int latestStaleness, Runnable action) {
             synchronized (OpenModels.this) {
-                givingWay = action;
-                admitMore();
+                if (!leaving && latestStaleness != staleness) {
+                    staleness = latestStaleness;
+                    givingWay = action;
+                    admitMore();
+                }
+            }
+        }
+
+        /** Leaves as it was asked to, and calls {@code start} when the model's next turn has come. */
+        void leaveForNow(Consumer<Seat> start) {
+            synchronized (OpenModels.this) {
+                displaced.add(new Displaced(staleness, start));
+                displaced.sort(Comparator.comparingInt(Displaced::staleness));
+                leave();
             }
         }
 
@@ -93,12 +112,6 @@ final class OpenModels {
         admitMore();
     }
 
-    /** The same for a model that has given way. */
-    synchronized void enterAgain(Consumer<Seat> start) {
-        displaced.add(start);
-        admitMore();
-    }
-
     /** Calls {@code start} once no other model is at work, and lets none in until this one has left. */
     synchronized void enterAlone(Consumer<Seat> start) {
         waitingToBeAlone.add(start);
@@ -113,13 +126,26 @@ final class OpenModels {
             waiting.remove().accept(newSeat(false));
         }
         while (!displaced.isEmpty() && hasRoom()) {
-            displaced.remove().accept(newSeat(false));
+            displaced.removeFirst().start().accept(newSeat(false));
         }
-        if (!waiting.isEmpty() && takenBytes >= roomBytes && seats.stream().noneMatch(seat -> seat.leaving)) {
-            seats.stream().filter(seat -> seat.givingWay != null).findAny().ifPresent(seat -> {
-                seat.leaving = true;
-                requireNonNull(seat.givingWay).run();
-            });
+        if (!waiting.isEmpty()) {
+            makeRoomFor(0);
+        } else if (!displaced.isEmpty()) {
+            makeRoomFor(displaced.getFirst().staleness());
+        }
+    }
+
+    /** Asks the largest of the staler models to leave, unless there would be no room even without them all. So the turns grow. */
+    private void makeRoomFor(int staleness) {
+        if (takenBytes < roomBytes || seats.stream().anyMatch(seat -> seat.leaving)) {
+            return;
+        }
+        List<Seat> staler =
+                seats.stream().filter(seat -> seat.staleness > staleness).toList();
+        if (takenBytes - staler.stream().mapToLong(seat -> seat.bytes).sum() < roomBytes) {
+            Seat largest = Collections.max(staler, Comparator.comparingLong(seat -> seat.bytes));
+            largest.leaving = true;
+            requireNonNull(largest.givingWay).run();
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.reachline.check.Job;
@@ -69,7 +70,7 @@ public final class LocalChecker implements AutoCloseable {
             LocalJob job,
             AtomicReference<Progress> shown,
             AtomicReference<UnaryOperator<Result>> costing,
-            CompletableFuture<Void> setAside,
+            AtomicReference<IntConsumer> stalenessWatcher,
             CompletableFuture<Result> result)
             implements Job {
         Check(String id, CheckOptions options, LocalJob job) {
@@ -79,7 +80,7 @@ public final class LocalChecker implements AutoCloseable {
                     job,
                     new AtomicReference<>(Progress.NONE),
                     new AtomicReference<>(UnaryOperator.identity()),
-                    new CompletableFuture<>(),
+                    new AtomicReference<>(_ -> {}),
                     new CompletableFuture<>());
             var _ = job.result()
                     .thenAccept(last ->
@@ -89,6 +90,11 @@ public final class LocalChecker implements AutoCloseable {
         @Override
         public Progress progress() {
             return requireNonNull(shown.get());
+        }
+
+        @Override
+        public void watchStaleness(IntConsumer watcher) {
+            stalenessWatcher.set(watcher);
         }
 
         @Override
@@ -166,6 +172,7 @@ public final class LocalChecker implements AutoCloseable {
     private void open(Check check) {
         LocalJob job = check.job();
         openJobs++;
+        CompletableFuture<Void> setAside = new CompletableFuture<>();
         // A stored answer costs one small read, so a job looks it up itself.
         cluster.drive(
                 check.id(),
@@ -177,9 +184,14 @@ public final class LocalChecker implements AutoCloseable {
                     job.begin(runner, runner.metering(drivers.forNextJob(job::fail)));
                 },
                 check.shown()::set,
-                check.setAside());
+                staleness -> {
+                    requireNonNull(check.stalenessWatcher().get()).accept(staleness);
+                    if (staleness > 0) {
+                        setAside.complete(null);
+                    }
+                });
         var _ = job.result().thenRunAsync(() -> cluster.end(check.id()), cluster);
-        var _ = CompletableFuture.anyOf(job.result(), check.setAside())
+        var _ = CompletableFuture.anyOf(job.result(), setAside)
                 .thenRunAsync(
                         () -> {
                             openJobs--;

@@ -14,6 +14,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.jobs.CheckpointLedger;
@@ -49,7 +50,7 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
     private static final long TICK_MILLIS = 50;
     private static final String NODE = LocalExplorer.SELF.name();
 
-    private record Driven(LedgerEntry entry, Consumer<Progress> watcher, CompletableFuture<Void> setAside) {}
+    private record Driven(LedgerEntry entry, Consumer<Progress> watcher, IntConsumer staleness) {}
 
     private final ScheduledThreadPoolExecutor thread = new SchedulingThread("local-cluster");
     private final Queue<LeaderOrder> orders = new ArrayDeque<>();
@@ -85,15 +86,15 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
                 new CompositeMeterRegistry());
     }
 
-    /** Answers the tasks that a job asks for, and shows their progress, until the job is {@link #end}ed. See {@link org.reachline.check.Job#setAside}. */
+    /** Answers the tasks that a job asks for, and shows their progress, until the job is {@link #end}ed. See {@link org.reachline.check.Job#watchStaleness}. */
     void drive(
             String id,
             CheckOptions options,
             Consumer<Engine.TaskRequests> job,
             Consumer<Progress> watcher,
-            CompletableFuture<Void> setAside) {
+            IntConsumer staleness) {
         LedgerEntry entry = new LedgerEntry(new JobRecord(id, id, "", "", options, "", admitted++, 0, 0, false));
-        jobs.put(id, new Driven(entry, watcher, setAside));
+        jobs.put(id, new Driven(entry, watcher, staleness));
         DriverId driver = scheduler.admitDriven(entry, NODE);
         work.drive(driver, List.of(), requests -> {
             job.accept(requests);
@@ -163,11 +164,7 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
         exchange(work.progress());
         scheduler.review();
         jobs.forEach(this::showProgress);
-        jobs.forEach((id, job) -> {
-            if (!job.setAside().isDone() && scheduler.isSetAside(id)) {
-                job.setAside().complete(null);
-            }
-        });
+        jobs.forEach((id, job) -> job.staleness().accept(scheduler.staleness(id)));
         flushAfter(0);
     }
 

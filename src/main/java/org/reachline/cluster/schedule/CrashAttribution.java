@@ -292,18 +292,28 @@ final class CrashAttribution {
     private List<WorkerHost> sparingMembers(List<WorkerHost> hosts, int cores, int nodes, Fleet fleet, long nowMillis) {
         List<WorkerHost> allowed = new ArrayList<>(plainNodes(hosts));
         int missing = cores - WorkerHost.coresOf(allowed);
-        if (!mayRiskAMember(fleet, nowMillis)) {
+        boolean anyMember = mayRiskAMember(fleet, nowMillis);
+        if (!anyMember && !endsOnlyChildren(fleet, nowMillis)) {
             return missing > 0 ? List.of() : allowed;
         }
         Iterator<WorkerHost> members = hosts.stream()
-                .filter(host -> host.catalogMember)
+                .filter(host -> host.catalogMember && (anyMember || host.isChild()))
                 .sorted(Comparator.comparing(fleet::leads))
                 .iterator();
         while ((missing > 0 || allowed.size() < nodes) && members.hasNext()) {
             allowed.add(members.next());
             missing -= allowed.getLast().cores();
         }
-        return allowed;
+        return missing > 0 && !anyMember ? List.of() : allowed;
+    }
+
+    /** Whether all that has broken down under it are children that their members have replaced. Nodes that were lost otherwise are first given time to return. */
+    private boolean endsOnlyChildren(Fleet fleet, long nowMillis) {
+        return endedANode()
+                && losses.stream()
+                        .allMatch(loss -> loss.failed()
+                                ? (loss.inChild() && fleet.find(loss.node()).isPresent())
+                                : nowMillis - lostAtMillis >= RESTART_MILLIS);
     }
 
     /**

@@ -5,9 +5,18 @@ package org.reachline.cluster.schedule;
  *
  * @param origin what may be at fault in place of its work: its machine, or only the node if the leader runs there too
  * @param member whether it is one of the catalog
+ * @param inChild whether its work ran in a member's child process
  * @param jobs how many jobs had work on it
  */
-record NodeLoss(String node, String origin, Cause cause, boolean member, int jobs, long joinedMillis, long atMillis) {
+record NodeLoss(
+        String node,
+        String origin,
+        Cause cause,
+        boolean member,
+        boolean inChild,
+        int jobs,
+        long joinedMillis,
+        long atMillis) {
     enum Cause {
         /** Its process was told to end. */
         STOPPED,

@@ -273,16 +273,23 @@ final class ScheduledJob {
                 .withVerdicts(verdicts);
     }
 
-    /** Whether all that it needs has worked in vain for a while. One with a time limit will end by itself, and must not lose its time to further jobs. */
+    /** Whether all that it needs has worked in vain for a while. */
     boolean isSetAside() {
-        List<Run> needed = awaited.stream()
+        return staleness() > 0;
+    }
+
+    /** Returns the least of all that it needs. One with a time limit has none: it will end by itself, and must not lose its time to further jobs. */
+    int staleness() {
+        if (entry.job().options().timeLimitMillis() != 0) {
+            return 0;
+        }
+        return awaited.stream()
                 .filter(task -> task.confirmed)
                 .flatMap(task -> task.runs().stream())
                 .filter(Run::isDue)
-                .toList();
-        return entry.job().options().timeLimitMillis() == 0
-                && !needed.isEmpty()
-                && needed.stream().allMatch(run -> run.staleness() > 0);
+                .mapToInt(Run::staleness)
+                .min()
+                .orElse(0);
     }
 
     /** Whether its count has worked for so long that its deciders may have idle cores. */

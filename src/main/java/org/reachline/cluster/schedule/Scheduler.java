@@ -165,7 +165,8 @@ public final class Scheduler {
     /** Holds the last leader's breakdown against the work that its node had. Call it before any worker joins. */
     public void hear(Packet.LeaderBrokeDown lastWords) {
         Peer node = lastWords.node();
-        NodeLoss loss = new NodeLoss(node.name(), fleet.originOf(node), NodeLoss.Cause.FAILED, true, 1, now(), now());
+        NodeLoss loss =
+                new NodeLoss(node.name(), fleet.originOf(node), NodeLoss.Cause.FAILED, true, false, 1, now(), now());
         fleet.setCatalog(lead.catalogMembers().get());
         for (String name : lastWords.work()) {
             drivers.find(name)
@@ -250,9 +251,9 @@ public final class Scheduler {
         return drivers.find(job).filter(drivers::underWay).map(ScheduledJob::progress);
     }
 
-    /** Whether a job only waits for work that comes after its owner's untried jobs. */
-    public boolean isSetAside(String job) {
-        return drivers.find(job).filter(ScheduledJob::isSetAside).isPresent();
+    /** Returns how stale the work is that a job waits for, or 0 unless it comes after its owner's untried jobs. */
+    public int staleness(String job) {
+        return drivers.find(job).map(ScheduledJob::staleness).orElse(0);
     }
 
     /** Returns what is left of a job's progress while it waits for a driver, which is the verdicts that it has shown. */
@@ -341,6 +342,7 @@ public final class Scheduler {
                 fleet.originOf(host),
                 host.causeOfLoss(),
                 host.catalogMember,
+                host.isChild(),
                 host.jobs(),
                 host.joinedMillis,
                 now());

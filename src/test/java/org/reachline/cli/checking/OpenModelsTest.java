@@ -51,24 +51,46 @@ class OpenModelsTest {
     }
 
     @Test
-    void aModelThatWorksInVainGivesWayToUntriedOnesOnlyAndComesBackAfterThem() {
+    void aModelThatHasGivenWayComesBackAfterTheUntriedOnesOnceAnotherIsStaler() {
         List<OpenModels.Seat> again = new ArrayList<>();
         List<String> askedToLeave = new ArrayList<>();
         IntStream.range(0, 3).forEach(_ -> open.enter(seats::add));
         seats.get(0).weigh(1L << 40);
+        seats.get(1).weigh(1L << 40);
+        seats.get(0).offer(1, () -> askedToLeave.add("first"));
         seats.get(1).leave();
-        seats.get(0).offer(() -> askedToLeave.add("first"));
         assertThat(askedToLeave).containsExactly("first");
 
-        open.enterAgain(again::add);
-        seats.get(0).leave();
-        assertThat(seats).hasSize(3);
+        open.enter(seats::add);
+        seats.get(0).leaveForNow(again::add);
+        assertThat(seats).hasSize(4);
         seats.get(2).weigh(1L << 40);
-        open.enterAgain(again::add);
-        seats.get(2).offer(() -> askedToLeave.add("third"));
-
-        assertThat(again).hasSize(1);
+        seats.get(3).leave();
+        seats.get(2).offer(1, () -> askedToLeave.add("third"));
         assertThat(askedToLeave).containsExactly("first");
+        assertThat(again).isEmpty();
+
+        seats.get(2).offer(2, () -> askedToLeave.add("third"));
+        assertThat(askedToLeave).containsExactly("first", "third");
+        seats.get(2).leaveForNow(_ -> {});
+        assertThat(again).hasSize(1);
+    }
+
+    @Test
+    void noModelGivesWayThatGainsAgainOrWouldMakeNoRoom() {
+        List<String> askedToLeave = new ArrayList<>();
+        IntStream.range(0, 2).forEach(_ -> open.enter(seats::add));
+        seats.get(0).weigh(0);
+        seats.get(1).weigh(1L << 40);
+        seats.get(0).offer(1, () -> askedToLeave.add("light"));
+        seats.get(1).offer(1, () -> askedToLeave.add("heavy"));
+        seats.get(1).offer(0, () -> askedToLeave.add("heavy"));
+
+        open.enter(seats::add);
+        assertThat(askedToLeave).isEmpty();
+
+        seats.get(1).offer(1, () -> askedToLeave.add("heavy"));
+        assertThat(askedToLeave).containsExactly("heavy");
     }
 
     /** Its time limit has passed while it was read. */

@@ -40,12 +40,14 @@ class LocalTurnsTest {
         CheckOptions options = CheckOptions.DEFAULT.withVerdictsOnly(true);
         try (LocalChecker checker = new LocalChecker(data, Store.NONE, 1, 64 << 20, List.of(endsOnceAnotherHasRun))) {
             Job first = checker.check("first", () -> line(5_000), options);
+            AtomicInteger stalest = new AtomicInteger();
+            first.watchStaleness(staleness -> stalest.accumulateAndGet(staleness, Math::max));
             firstIsAtWork.get();
             Job second = checker.check("second", () -> line(5_001), options);
 
             assertThat(second.result().get().status()).isEqualTo(Status.COMPLETE);
             assertThat(first.result().get().status()).isEqualTo(Status.COMPLETE);
-            assertThat(first.setAside()).isDone();
+            assertThat(stalest).hasPositiveValue();
             assertThat(starts).hasValue(2);
         }
     }

@@ -334,9 +334,8 @@ final class OneNodeClusterTest {
         TwoJobs(int threads) {
             cluster = new OneNodeCluster(engine, threads, 1 << 30, clockMillis::get);
             cluster.execute(() -> {
-                cluster.drive(
-                        "idle", OPTIONS, _ -> {}, _ -> clockMillis.addAndGet(stepMillis), new CompletableFuture<>());
-                cluster.drive("job", OPTIONS, requests::complete, shown::set, new CompletableFuture<>());
+                cluster.drive("idle", OPTIONS, _ -> {}, _ -> clockMillis.addAndGet(stepMillis), _ -> {});
+                cluster.drive("job", OPTIONS, requests::complete, shown::set, _ -> {});
             });
             tasks = new ClusterRunner(
                     "job", requests.join(), new Planner(Store.NONE, new MemoryPool(0)), Runnable::run);

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 
 /** Which work the leader gives to members. {@code WorkProcessTest} ends their children as real processes. */
 class MembersWorkTest {
@@ -74,6 +76,40 @@ class MembersWorkTest {
             assertThat(cluster.time.runUntil(other::done, 10_000)).isTrue();
             assertThat(other.result().status()).isEqualTo(Status.COMPLETE);
         }
+    }
+
+    @Test
+    void aJobOutlivesTheEndOfAChildWhileAnotherMemberIsDown() {
+        Simulation cluster = Simulation.settled(3);
+        cluster.nodes.stream()
+                .filter(node -> !node.peer.equals(cluster.catalog.leader()))
+                .findFirst()
+                .orElseThrow()
+                .kill();
+        cluster.time.pass(20_000);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 20)));
+        cluster.time.pass(5_000);
+        assertThat(busyNodes(cluster)).hasSize(1);
+
+        busyNodes(cluster).getFirst().endWork(SimulatedNode::kill);
+
+        assertThat(cluster.time.runUntil(client::done, 120_000)).isTrue();
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    @KnownIssue(because = "a job's first crash cannot be foreseen", failsWith = "the members that are left")
+    void aJobThatEndsMembersWithTheirChildrenLeavesAMajority() {
+        Simulation cluster = Simulation.settled(8);
+        cluster.submit("ann", CheckOptions.DEFAULT, tasks(1));
+        cluster.time.pass(20_000);
+
+        busyNodes(cluster).forEach(SimulatedNode::kill);
+
+        assertThat(cluster.nodes.subList(0, 3))
+                .filteredOn(member -> member.life().alive())
+                .as("the members that are left")
+                .hasSizeGreaterThan(1);
     }
 
     private static List<SimulatedNode> busyNodes(Simulation cluster) {

@@ -10,8 +10,10 @@ import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.reachline.model.StateFormula.Fires;
@@ -52,7 +54,7 @@ final class GrowingSlice {
     private int zonesOutside = 1;
     private int zonesInside = WaitProof.zonesInside(1);
     private Optional<TurnLimit> turns = Optional.empty();
-    private boolean hasTriedTurns;
+    private final Set<Integer> triedForTurns = new HashSet<>();
     private boolean hasLookedBehind;
     private Fires shown;
     private boolean hasCompetitors;
@@ -64,10 +66,11 @@ final class GrowingSlice {
      *
      * @param own the stations that it begins with
      * @param barred those that it must not get. A wait that needs one is given up.
+     * @param aside those that it does not get either, and whose parts it does not wait for. Their turns at a shared station are limited.
      * @param steps those that are the response
      * @param states by mode, where the response holds
      */
-    record Goal(BitSet own, BitSet barred, Reads reads, Fires steps, IntFunction<LineCondition> states) {}
+    record Goal(BitSet own, BitSet barred, BitSet aside, Reads reads, Fires steps, IntFunction<LineCondition> states) {}
 
     /** A bound that is proved. */
     record Bound(String words, Cover cover, WaitQuery.TimeBound times) {
@@ -176,7 +179,8 @@ final class GrowingSlice {
 
     /** Adds a limit, a station or more zones, and returns whether it has found any to add. */
     private boolean refine(LateMarking late, long time) {
-        Holdups holdups = new Holdups(late, goal.steps.transitions().get(late.mode), goal.states.apply(late.mode));
+        Holdups holdups =
+                new Holdups(late, goal.steps.transitions().get(late.mode), goal.states.apply(late.mode), goal.aside);
         boolean lacksCompetitors =
                 !without(holdups.competitors(), union(slice, goal.barred)).isEmpty();
         hasCompetitors |= lacksCompetitors;
@@ -229,11 +233,14 @@ final class GrowingSlice {
         return hasGrown;
     }
 
-    /** It is tried once. If it does not help, the users themselves join the slice. */
+    /** It is tried once for each shared station. If it does not help, the users themselves join the slice. */
     private boolean limitTurns(Holdups holdups, LateMarking late) {
-        List<Integer> grants = holdups.grantsToOthers();
-        turns = hasTriedTurns || grants.isEmpty() ? Optional.empty() : TurnLimit.prove(stays, late, grants, mostWork);
-        hasTriedTurns |= !grants.isEmpty();
+        turns = Optional.empty();
+        holdups.grantsToOthers().forEach((station, grants) -> {
+            if (turns.isEmpty() && triedForTurns.add(station)) {
+                turns = TurnLimit.prove(stays, late, grants, mostWork);
+            }
+        });
         return turns.isPresent();
     }
 
@@ -277,7 +284,7 @@ final class GrowingSlice {
     }
 
     private boolean grow(BitSet candidates) {
-        BitSet fresh = without(candidates, union(slice, goal.barred));
+        BitSet fresh = without(candidates, union(slice, goal.barred, goal.aside));
         if (!fresh.isEmpty()) {
             slice = cluster.graph.withSourcesOf(cluster.graph.withClosestOf(fresh, slice));
         }

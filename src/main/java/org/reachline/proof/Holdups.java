@@ -9,7 +9,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.model.Formula;
 import org.reachline.model.Transition;
 import org.reachline.proof.cover.Logic;
@@ -23,6 +28,7 @@ import org.reachline.proof.line.ModeOfLine;
 final class Holdups {
     private final LateMarking late;
     private final ModeOfLine mode;
+    private final BitSet aside;
     private final BitSet met = new BitSet();
     private final Deque<Integer> pending = new ArrayDeque<>();
     private final BitSet hiding = new BitSet();
@@ -36,9 +42,13 @@ final class Holdups {
      */
     record Holdup(int station, int transition, BitSet awaited) {}
 
-    /** @param steps those that are the response, as is each marking with the state */
-    Holdups(LateMarking late, List<Integer> steps, LineCondition state) {
+    /**
+     * @param steps those that are the response, as is each marking with the state
+     * @param aside stations that are waited for only to end their turns
+     */
+    Holdups(LateMarking late, List<Integer> steps, LineCondition state, BitSet aside) {
         this.late = late;
+        this.aside = aside;
         mode = late.line.mode(late.mode);
         steps.forEach(this::add);
         need(state, new BitSet());
@@ -64,18 +74,23 @@ final class Holdups {
         return stations;
     }
 
-    /** Returns the transitions of one exact station by which stations outside the slice take those tokens. */
-    List<Integer> grantsToOthers() {
-        List<Integer> all = met.stream()
+    /**
+     * Returns, by exact station, the transitions by which stations outside the slice take those tokens. Stations that are set aside never join the
+     * slice, so their grants count even if the late marking is past them.
+     */
+    SortedMap<Integer, List<Integer>> grantsToOthers() {
+        return IntStream.range(0, mode.stationOf().length)
                 .filter(index -> late.isExact(mode.stationOf()[index]))
                 .boxed()
-                .flatMap(late::rivalsOf)
+                .flatMap(own -> met.get(own)
+                        ? late.rivalsOf(own)
+                        : late.neededBy(own).intersects(late.slice)
+                                ? late.rivalsOf(own)
+                                        .filter(rival -> late.neededBy(rival).intersects(aside))
+                                : Stream.empty())
                 .distinct()
                 .filter(rival -> !without(late.neededBy(rival), late.slice).isEmpty())
-                .toList();
-        return all.stream()
-                .filter(index -> mode.stationOf()[index] == mode.stationOf()[all.getFirst()])
-                .toList();
+                .collect(Collectors.groupingBy(index -> mode.stationOf()[index], TreeMap::new, Collectors.toList()));
     }
 
     private void add(int transition) {
@@ -97,6 +112,9 @@ final class Holdups {
             }
         }
         awaited.andNot(choosingFor(transition));
+        if (awaited.intersects(aside) && !late.endsTurn(transition)) {
+            awaited.andNot(aside);
+        }
         if (!awaited.isEmpty()) {
             found.add(new Holdup(mode.stationOf()[transition], transition, awaited));
         }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Formula;
 import org.reachline.proof.cover.CoverNet;
@@ -35,6 +36,10 @@ final class StayProofs {
     final ModeCluster cluster;
 
     private final Waits waits;
+
+    /** By mode, states in which no wait is open that the limits serve. */
+    private final IntFunction<LineCondition> excuse;
+
     private final Set<Integer> modes;
     private final long mostWork;
     private final long wanted;
@@ -61,6 +66,17 @@ final class StayProofs {
      * @param wanted a limit beyond this time gets a second try, on a larger slice
      */
     StayProofs(ModeCluster cluster, Waits waits, Set<Integer> modes, long mostWork, long wanted) {
+        this(cluster, waits, waits::excuseIn, modes, mostWork, wanted);
+    }
+
+    private StayProofs(
+            ModeCluster cluster,
+            Waits waits,
+            IntFunction<LineCondition> excuse,
+            Set<Integer> modes,
+            long mostWork,
+            long wanted) {
+        this.excuse = excuse;
         this.cluster = cluster;
         this.waits = waits;
         this.modes = modes;
@@ -68,12 +84,23 @@ final class StayProofs {
         this.wanted = wanted;
     }
 
+    /** Returns new proofs, whose limits serve only waits that a further condition ends too. */
+    StayProofs excusedAlsoBy(LineCondition more) {
+        return new StayProofs(
+                cluster,
+                waits,
+                mode -> new LineCondition.Junction(false, List.of(excuse.apply(mode), more)),
+                modes,
+                mostWork,
+                wanted);
+    }
+
     boolean isLocal() {
         return waits.family.isLocal();
     }
 
     List<LineCondition> excuses() {
-        return cluster.modes.stream().map(waits::excuseIn).distinct().toList();
+        return cluster.modes.stream().map(excuse::apply).distinct().toList();
     }
 
     StayClocks limit(CoverBuilder builder, List<StayLimit> limits) {
@@ -110,6 +137,7 @@ final class StayProofs {
                     new GrowingSlice.Goal(
                             condition.readStations(),
                             barred,
+                            new BitSet(),
                             new Reads(List.of(condition), List.of()),
                             cluster.line.noTransitions(),
                             _ -> condition.negated()),
@@ -165,8 +193,7 @@ final class StayProofs {
 
         private boolean needsExcuse() {
             return slice.limits().stream().anyMatch(StayLimit::needsExcuse)
-                    || excuses().stream()
-                            .anyMatch(excuse -> excuse.readStations().intersects(slice.stations()));
+                    || excuses().stream().anyMatch(own -> own.readStations().intersects(slice.stations()));
         }
 
         /** @param marking null for all stays. For the later ones, a limit of the slice that has the same condition and modes. */
@@ -182,7 +209,7 @@ final class StayProofs {
                     List.of(
                             Logic.constant(!timed.contains(mode)),
                             builder.surely(condition.negated()),
-                            excused ? builder.surely(waits.excuseIn(mode)) : Logic.FALSE,
+                            excused ? builder.surely(excuse.apply(mode)) : Logic.FALSE,
                             clocks.excused())));
             int counts = builder.fact(_ -> marking == null ? Logic.TRUE : clocks.pastFirstStay(marking));
             return new WaitSides(counts, NONE, over, over, NONE, over, builder.mark(StayProofs.this::carries));

@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Functions;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
+import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -89,11 +90,13 @@ final class WaitProof {
                 .toList();
         Runnable onRungs = () -> climb(rungs, effort, time, this::post);
         Runnable piecewise = () -> provePiecewise(effort, time);
+        Runnable byStages = () -> proveByStages(effort);
         // A line that fits the first budget answers for less than the pieces would.
         List<Runnable> order = switch (effort) {
             case SLICES -> List.of(onRungs);
             case LINE -> List.of(onRungs, piecewise);
-            case LEMMAS, LARGE_LINE, ALL -> List.of(piecewise, onRungs);
+            case LEMMAS, LARGE_LINE, ALL ->
+                waits.isTakt() ? List.of(byStages, piecewise, onRungs) : List.of(piecewise, byStages, onRungs);
         };
         order.forEach(Runnable::run);
     }
@@ -175,26 +178,56 @@ final class WaitProof {
         if (left.isEmpty()) {
             return;
         }
-        Set<Integer> modes = cluster.modes.stream().filter(judgesOf(left)::test).collect(Collectors.toSet());
-        long work = cluster.onSlices(effort).sliceWork;
-        StayProofs stays = new StayProofs(
-                cluster,
-                waits,
-                modes,
-                Math.min(work, Effort.LARGE_LINE.sliceWork),
-                effort.hasLemmas()
-                        ? Collections.min(
-                                Lists.transform(left, index -> claimOf(index).limit()))
-                        : Claim.LeadsTo.NO_LIMIT);
-        GrowingSlice slice = new GrowingSlice(stays, waits.goal(), work);
+        GrowingSlice slice = new GrowingSlice(staysFor(left, effort), waits.goal(), cluster.onSlices(effort).sliceWork);
+        whileSomeEnd(judged -> slice.bound(
+                        (builder, clocks) -> waits.sidesIn(builder, judgesOf(judged), clocks.excused()),
+                        loosestLimit(judged, false))
+                .ifPresent(bound -> judged.forEach(index -> noteLongest(index, bound))));
+    }
+
+    /** Needs what {@link #canBeProved} shows. */
+    void proveByStages(Effort effort) {
+        List<Integer> left = open(this::lacksEnd);
+        if (left.isEmpty() || waits.responseSteps().isEmpty()) {
+            return;
+        }
+        StayProofs stays = staysFor(left, effort);
+        whileSomeEnd(judged -> {
+            Set<Integer> modes = judged.stream()
+                    .flatMap(index -> modesOfWaits(index).stream())
+                    .collect(Collectors.toSet());
+            new Stages(
+                            stays,
+                            waits,
+                            modes,
+                            loosestLimit(judged, false),
+                            Math.max(cluster.onSlices(effort).sliceWork, Effort.LARGE_LINE.sliceWork))
+                    .prove()
+                    .ifPresent(last -> judged.forEach(
+                            index -> noteLongest(index, Stages.WORDS, last.timeIn(modesOfWaits(index)))));
+        });
+        post();
+    }
+
+    /** Repeats a proof for the properties that it has left, whose limits are tighter. */
+    private void whileSomeEnd(Consumer<List<Integer>> proof) {
+        List<Integer> left = open(this::lacksEnd);
         for (int before = -1; !left.isEmpty() && left.size() != before; left = open(this::lacksEnd)) {
             before = left.size();
-            List<Integer> judged = left;
-            slice.bound(
-                            (builder, clocks) -> waits.sidesIn(builder, judgesOf(judged), clocks.excused()),
-                            loosestLimit(judged, false))
-                    .ifPresent(bound -> judged.forEach(index -> noteLongest(index, bound)));
+            proof.accept(left);
         }
+    }
+
+    private StayProofs staysFor(List<Integer> judged, Effort effort) {
+        return new StayProofs(
+                cluster,
+                waits,
+                cluster.modes.stream().filter(judgesOf(judged)::test).collect(Collectors.toSet()),
+                Math.min(cluster.onSlices(effort).sliceWork, Effort.LARGE_LINE.sliceWork),
+                effort.hasLemmas()
+                        ? Collections.min(
+                                Lists.transform(judged, index -> claimOf(index).limit()))
+                        : Claim.LeadsTo.NO_LIMIT);
     }
 
     /** On a large line, one hull within the wait costs a third, for a looser bound. */
@@ -255,17 +288,26 @@ final class WaitProof {
     }
 
     /** A property's waits begin where it is judged, and go only where switches carry them. */
-    private void noteLongest(int property, GrowingSlice.Bound bound) {
-        Iterable<Integer> modes = Traverser.<Integer>forGraph(mode -> line.switchesFrom(mode).stream()
+    private Set<Integer> modesOfWaits(int property) {
+        return Sets.newTreeSet(Traverser.<Integer>forGraph(mode -> line.switchesFrom(mode).stream()
                         .filter(family::carries)
                         .map(LineSwitch::target)
                         .toList())
                 .breadthFirst(cluster.modes.stream()
                         .filter(claimOf(property).scope()::judges)
-                        .toList());
-        long time = Streams.stream(modes).mapToLong(bound::oldestIn).max().orElseThrow();
+                        .toList()));
+    }
+
+    private void noteLongest(int property, GrowingSlice.Bound bound) {
+        noteLongest(
+                property,
+                bound.words(),
+                modesOfWaits(property).stream().mapToLong(bound::oldestIn).max().orElseThrow());
+    }
+
+    private void noteLongest(int property, String words, long time) {
         if (time <= claimOf(property).limit()) {
-            ending.put(property, new Ruling.Passed(bound.words(), time, null));
+            ending.put(property, new Ruling.Passed(words, time, null));
         }
     }
 

@@ -70,6 +70,15 @@ final class Waits {
                 List.of(trigger.steps, response.steps));
     }
 
+    Fires responseSteps() {
+        return response.steps;
+    }
+
+    /** Returns the states that end a wait. */
+    LineCondition responseIn(int mode) {
+        return response.in(mode);
+    }
+
     BitSet stations() {
         return reads.stations(cluster.line, cluster.modes);
     }
@@ -123,7 +132,12 @@ final class Waits {
                 : stations();
         own.or(both(stations(), cluster.graph.withThoseReadBy(own)));
         return new GrowingSlice.Goal(
-                own, new BitSet(), reads, response.steps, hasSteps ? _ -> LineCondition.constant(false) : response::in);
+                own,
+                new BitSet(),
+                new BitSet(),
+                reads,
+                response.steps,
+                hasSteps ? _ -> LineCondition.constant(false) : response::in);
     }
 
     private BitSet stationsOf(Side side) {
@@ -161,6 +175,11 @@ final class Waits {
                 builder.signal(response.steps).orElseThrow(),
                 builder.fact(mode -> LineCondition.constant(isCycle(mode)), true),
                 builder.mark(family::carries));
+    }
+
+    /** Whether its waits last from some steps to the next of them. */
+    boolean isTakt() {
+        return !response.steps.isEmpty() && cluster.modes.stream().allMatch(this::isCycle);
     }
 
     private boolean isCycle(int mode) {

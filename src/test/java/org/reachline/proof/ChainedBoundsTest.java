@@ -4,39 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
-import java.math.BigInteger;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.decide.Board;
-import org.reachline.decide.ModelQuestions;
-import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
-import org.reachline.model.Claim;
-import org.reachline.model.Property;
-import org.reachline.model.language.ModelReader;
-import org.reachline.model.language.ParsedModel;
-import org.reachline.model.task.Task;
-import org.reachline.model.task.Verdict;
-import org.reachline.proof.line.StationLine;
-import org.reachline.property.PlainVerdicts;
-import org.reachline.testing.Models;
 
 /**
  * Holds the bounds of growing slices against the plain definitions. No other rung is tried, so those slices and their limits give every answer.
  * The options {@code reachline.firstSeed} and {@code reachline.seeds} choose the random models.
  */
 class ChainedBoundsTest {
-    private static final String EXACT = "exact, with limits";
-
-    private final Multiset<String> proofs = TreeMultiset.create();
+    private final WaitComparison comparison =
+            new WaitComparison(line -> line, (proof, time) -> proof.provePiecewise(Effort.LEMMAS, time));
+    private final Multiset<String> proofs = comparison.proofs;
 
     /** The parts pass from a through b to c. The wait at c needs a limit on b, and that one on a. */
     private static final String CHAIN = """
@@ -271,7 +256,7 @@ class ChainedBoundsTest {
     @Test
     void onChainsNoBoundIsTooLowAndManyAreExact() {
         compareEach(60, RandomChains::text);
-        assertThat(proofs.count(EXACT)).as("%s", proofs).isGreaterThan(proofs.count("bounded") / 10);
+        assertThat(proofs.count(WaitComparison.EXACT)).as("%s", proofs).isGreaterThan(proofs.count("bounded") / 10);
     }
 
     @Test
@@ -289,41 +274,10 @@ class ChainedBoundsTest {
     }
 
     private void compareEach(int usualCount, LongFunction<String> texts) {
-        long first = Long.getLong("reachline.firstSeed", 0);
-        LongStream.range(first, first + Integer.getInteger("reachline.seeds", usualCount))
-                .forEach(seed -> compare(texts.apply(seed)));
+        comparison.compareEach(usualCount, texts);
     }
 
     private Board compare(String text) {
-        ParsedModel parsed = ModelReader.parse(Models.sources(text));
-        StationLine line = new StationLine(parsed.model());
-        Board board = new Board(new ModelQuestions(parsed));
-        ModeCluster cluster = LemmaComparison.clusterOf(board, line);
-        TimeProofs time = new TimeProofs(board, line);
-        WaitFamily.allOpen(board).stream()
-                .map(family -> new WaitProof(board, cluster, family))
-                .filter(proof -> proof.canBeProved(time))
-                .forEach(proof -> proof.provePiecewise(Effort.LEMMAS, time));
-        List<Property> waits = parsed.properties().stream()
-                .filter(property -> property.claim() instanceof Claim.LeadsTo)
-                .toList();
-        List<Verdict> verdicts = PlainVerdicts.of(Task.of(parsed.model())
-                .withClaims(waits.stream().map(Property::claim).toList()));
-        for (int index = 0; index < waits.size(); index++) {
-            Verdict truth = verdicts.get(index);
-            proofs.add("bounded", truth.holds() && truth.value() != null ? 1 : 0);
-            Question question = new Question.PropertyHolds(parsed.properties().indexOf(waits.get(index)));
-            if (board.ruling(question).orElse(null) instanceof Ruling.Passed pass) {
-                String title = waits.get(index).title() + " by " + pass + "\n" + text;
-                assertThat(truth.holds()).as(title).isTrue();
-                ProofComparison.compareBounds(pass, truth, title);
-                proofs.add(pass.provedBy());
-                if (pass.provedBy().equals(GrowingSlice.WITH_LIMITS)
-                        && BigInteger.valueOf(pass.atMost()).equals(truth.value())) {
-                    proofs.add(EXACT);
-                }
-            }
-        }
-        return board;
+        return comparison.compare(text);
     }
 }

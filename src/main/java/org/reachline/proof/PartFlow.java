@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,10 +60,11 @@ final class PartFlow {
         return suppliers.get(spot);
     }
 
-    /** Returns the stations of a spot, and of all from which parts come to it. */
-    BitSet stationsUpTo(Spot spot) {
+    /** Returns the stations that have spots, but for those that supply some. */
+    BitSet stationsApartFrom(Collection<Spot> some) {
         BitSet stations = new BitSet();
-        Traverser.<Spot>forGraph(suppliers::get).breadthFirst(spot).forEach(own -> stations.set(own.station));
+        spots.forEach(spot -> stations.set(spot.station));
+        some.forEach(spot -> suppliersOf(spot).forEach(supplier -> stations.clear(supplier.station)));
         return stations;
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import static org.reachline.proof.StationGraph.only;
 import static org.reachline.proof.StationGraph.union;
 import static org.reachline.proof.StationGraph.without;
 import static org.reachline.proof.cover.CoverQuery.NONE;
@@ -92,20 +91,23 @@ final class Stages {
             List<Stage> next = stagesAt(other -> flow.suppliersOf(other).contains(spot));
             boolean suppliesEnd = flow.suppliersOf(PartFlow.END).contains(spot);
             if (suppliesEnd || (!next.isEmpty() && !flow.suppliersOf(spot).isEmpty())) {
-                BitSet beside = without(
-                        union(flow.spots.stream()
-                                .map(other -> only(other.station()))
-                                .toArray(BitSet[]::new)),
-                        union(flow.stationsUpTo(spot), stationsOf(withAllAhead(next))));
-                LineCondition hasPart = cluster.line.conditionOver(spot.hasPart());
-                prove(hasPart, next, suppliesEnd, beside)
-                        .or(() -> beside.isEmpty() ? Optional.empty() : prove(hasPart, next, suppliesEnd, new BitSet()))
+                prove(
+                                cluster.line.conditionOver(spot.hasPart()),
+                                next,
+                                suppliesEnd,
+                                flow.stationsApartFrom(List.of(spot)))
                         .ifPresent(stage -> proved.put(spot, stage));
             }
         }
-        List<Stage> first =
-                stagesAt(spot -> proved.values().stream().noneMatch(other -> other.ahead.contains(proved.get(spot))));
-        return first.isEmpty() ? Optional.empty() : prove(LineCondition.constant(true), first, false, new BitSet());
+        Map<PartFlow.Spot, Stage> first = Maps.filterValues(
+                proved, stage -> proved.values().stream().noneMatch(other -> other.ahead.contains(stage)));
+        return first.isEmpty()
+                ? Optional.empty()
+                : prove(
+                        LineCondition.constant(true),
+                        List.copyOf(first.values()),
+                        false,
+                        flow.stationsApartFrom(first.keySet()));
     }
 
     private List<Stage> stagesAt(Predicate<PartFlow.Spot> some) {
@@ -123,16 +125,13 @@ final class Stages {
         return new LineCondition.Junction(false, Lists.transform(stages, stage -> stage.condition));
     }
 
-    private static BitSet stationsOf(List<Stage> stages) {
-        return anyOf(stages).readStations();
-    }
-
     /**
      * All that lies ahead ends its waits. So whatever could block a part there is empty, in its slice and in those of its limits.
      *
      * @param hasSteps whether the slice has the stations of the response's steps. If not, it does not watch those.
+     * @param apart stations that the slice does not get, unless they lie ahead. So a stage that fails does so cheaply.
      */
-    private Optional<Stage> prove(LineCondition condition, List<Stage> next, boolean hasSteps, BitSet beside) {
+    private Optional<Stage> prove(LineCondition condition, List<Stage> next, boolean hasSteps, BitSet apart) {
         List<Stage> ahead = withAllAhead(next);
         Fires steps = hasSteps ? waits.responseSteps() : cluster.line.noTransitions();
         BitSet own = new Reads(List.of(condition, anyOf(next)), List.of(steps)).stations(cluster.line, cluster.modes);
@@ -145,7 +144,13 @@ final class Stages {
                 List.of(steps));
         return new GrowingSlice(
                         ahead.isEmpty() ? stays : stays.excusedAlsoBy(anyOf(ahead)),
-                        new GrowingSlice.Goal(own, new BitSet(), without(beside, own), reads, steps, _ -> anyOf(next)),
+                        new GrowingSlice.Goal(
+                                own,
+                                new BitSet(),
+                                without(apart, union(own, anyOf(ahead).readStations())),
+                                reads,
+                                steps,
+                                _ -> anyOf(next)),
                         mostWork)
                 .bound(
                         (builder, clocks) -> sidesIn(builder, clocks, condition, anyOf(ahead), steps),

@@ -34,7 +34,7 @@ class StagesTest {
             false | Power | 5, 6, 0 | FIRST within 10 |
             false | Power | 5, 6, 1 | TAKT |
             true  | Power | 5, 6, 2 | TAKT |
-            true  | Power | 5, 6, 0 | FIRST | N { instance a[2] : Cell(12, 14, 0) }  switch slower : M -> N when crane.home keep all
+            true  | Power | 5, 6, 0 | FIRST | N { instance a[2] : Cell(12, 14, 0) }  switch slower : M -> N when crane.home keep all restarting changed clocks
             false | Power | 5, 6, 0 | FIRST | switch again : M -> M when a[2].busy keep desk, power, feed, crane, belt, a[1]
             false | Power | 5, 6, 0 |       | TAKT  switch again : M -> M when a[2].busy
             """)

@@ -288,4 +288,41 @@ class OpenVerdictsTest {
                 .noneMatch(Question.PropertyHolds.class::isInstance);
         assertThat(openIn(line.formatted(""))).as(OPEN).noneMatch(Question.PropertyHolds.class::isInstance);
     }
+
+    @Test
+    @KnownIssue(because = "no rule counts the bodies that are left", failsWith = OPEN)
+    void theTimeToRunEmptyIsBounded() {
+        assertDecided(runningEmpty(1, " within 900000"), runningEmpty(BOOTHS, " within 900000"));
+    }
+
+    @Test
+    @KnownIssue(because = "no rule counts the bodies that are left", failsWith = OPEN)
+    void aLineRunsEmpty() {
+        assertDecided(runningEmpty(1, ""), runningEmpty(BOOTHS, ""));
+    }
+
+    private static String runningEmpty(int booths, String limit) {
+        return """
+                module Order { input event fetched, back  output condition painted = due  place due = 20, away
+                  transition begin : due -> away on fetched  transition finish : away -> on back }
+                configuration Shop { instance order : Order  instance unloader : Unloader  connect unloader.fetch -> order.back
+                """ + robots(1) + booths("order", booths) + feeds("booth" + booths, "unloader")
+                + "property empties : order.away leads to order.away == 0" + limit + " }";
+    }
+
+    @Test
+    @KnownIssue(because = "a limit on one stay lets the rare delay hit each body", failsWith = OPEN)
+    void aWaitForSeveralBodiesMeetsARareDelayOnce() {
+        String line = """
+                module Rack { input event fetched  output condition painted = hung  place hung = 8, bare
+                  transition leave : hung -> bare on fetched  transition refill : 8 * bare[1000, 1000] -> 8 * hung }
+                module Oven { input condition waiting  output event fetch = enter  place free = 1, baking, clean = 9, soot
+                  transition enter : free + clean -> baking + soot when waiting  transition leave : baking[2200, 3100] -> free
+                  transition burn_off : 9 * soot[500000, 500000] -> 9 * clean }
+                configuration Shop { instance rack : Rack  instance oven : Oven
+                """ + booths("rack", BOOTHS) + feeds(LAST, "oven")
+                + "property refilled : rack.refill leads to rack.refill within %d }";
+
+        assertDecided(line.formatted(9_000_000), line.formatted(1_200_000));
+    }
 }

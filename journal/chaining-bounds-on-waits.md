@@ -50,7 +50,7 @@ and a turn that begins exactly at the least pause. `RegroupedWaitsTest` gets the
 
 ## What still stands in the way
 
-None of the three plants is wholly decided, so the target of 60 s is missed.
+These were open when this was written. [The stages of a part's way](stages-of-a-parts-way.md) have since proved the takts of the hall and the dairy.
 
 | Open | Why |
 |---|---|

@@ -11,12 +11,21 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.testing.Models;
 
-/** Runs the ladder by itself, without walks before it. It leaves out the bottom components, which would answer before the covers that are under test. */
+/** Runs the ladder by itself, without walks before it. Unless asked, it leaves out the bottom components, which would answer before the covers that are under test. */
 final class LadderRuns {
     private LadderRuns() {}
 
     static Ladder onCovers() {
-        return new Ladder((_, _) -> {}, Ladder.REFUTING_WORK, CoverRuns.TRIFLING_WORK, false);
+        return refuting(false);
+    }
+
+    static Ladder refuting(boolean seeksBottoms) {
+        return new Ladder((_, _) -> {}, Ladder.REFUTING_WORK, CoverRuns.TRIFLING_WORK, seeksBottoms);
+    }
+
+    /** Its searches use symmetry, however small they are. */
+    static Ladder withoutRefuting(boolean seeksBottoms) {
+        return new Ladder((_, _) -> {}, 0, 0, seeksBottoms);
     }
 
     static Board climb(String text) {
@@ -27,12 +36,11 @@ final class LadderRuns {
         return climb(parsed, onCovers());
     }
 
-    /** Its searches use symmetry, however small they are. */
     static Board climbWithoutRefuting(ParsedModel parsed) {
-        return climb(parsed, new Ladder((_, _) -> {}, 0, 0, false));
+        return climb(parsed, withoutRefuting(false));
     }
 
-    private static Board climb(ParsedModel parsed, Ladder ladder) {
+    static Board climb(ParsedModel parsed, Ladder ladder) {
         Board board = new Board(new ModelQuestions(parsed));
         ladder.decide(board, Resources.of(1, 1 << 28));
         return board;

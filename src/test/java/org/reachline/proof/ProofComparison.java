@@ -2,7 +2,8 @@ package org.reachline.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.proof.LadderRuns.climb;
-import static org.reachline.proof.LadderRuns.climbWithoutRefuting;
+import static org.reachline.proof.LadderRuns.refuting;
+import static org.reachline.proof.LadderRuns.withoutRefuting;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
@@ -50,6 +51,16 @@ final class ProofComparison {
 
     final Multiset<String> refuted = TreeMultiset.create();
 
+    private final boolean seeksBottoms;
+
+    ProofComparison() {
+        this(false);
+    }
+
+    ProofComparison(boolean seeksBottoms) {
+        this.seeksBottoms = seeksBottoms;
+    }
+
     enum Outcome {
         PROVED,
         OPEN,
@@ -87,7 +98,7 @@ final class ProofComparison {
     }
 
     Board compare(ParsedModel parsed, String title) {
-        Board board = climb(parsed);
+        Board board = climb(parsed, refuting(seeksBottoms));
         List<Claim> claims = parsed.properties().stream().map(Property::claim).toList();
         List<Verdict> verdicts = PlainVerdicts.of(Task.of(parsed.model()).withClaims(claims));
         Truth truth = new Truth(parsed, verdicts);
@@ -119,14 +130,14 @@ final class ProofComparison {
         List<Claim> tight = justTooTight(claims, verdicts);
         tight.addAll(truth.denialsOfRareMarkings());
         if (board.hasFinding()) {
-            Board unrefuted = climbWithoutRefuting(parsed);
+            Board unrefuted = climb(parsed, withoutRefuting(seeksBottoms));
             board.questions().all().stream()
                     .filter(question -> unrefuted.ruling(question).orElse(null) instanceof Ruling.Passed)
                     .forEach(question -> assertThat(truth.holds(question))
                             .as("%s by %s, %s", question, unrefuted.ruling(question), title)
                             .isTrue());
         }
-        Board second = climbWithoutRefuting(withClaims(parsed.model(), tight));
+        Board second = climb(withClaims(parsed.model(), tight), withoutRefuting(seeksBottoms));
         for (int index = 0; index < tight.size(); index++) {
             assertThat(second.ruling(new Question.PropertyHolds(index)).filter(Ruling.Passed.class::isInstance))
                     .as("%s, %s", tight.get(index), title)

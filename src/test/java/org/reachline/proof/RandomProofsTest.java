@@ -41,6 +41,19 @@ class RandomProofsTest {
         assertThat(ladder.proved.elementSet()).contains("InvariantHolds", "NoStandstill", "Holds", "LeadsTo");
     }
 
+    /** Here the bottom components get the covers' lemmas, and the covers get their bounds and events. */
+    @Test
+    void withTheBottomComponentsAllThatIsProvedHolds() {
+        ProofComparison whole = new ProofComparison(true);
+        forEachSeed(8, seed -> {
+            whole.compare(RandomStationLines.text(seed), "seed " + seed);
+            whole.compare(RandomTangledLines.text(seed), "seed " + seed);
+            whole.compare(RandomOperatedLines.text(seed), "seed " + seed);
+        });
+        assertThat(whole.proved.elementSet()).contains("NoDeadlock", "NoLostEvent", "Holds");
+        assertThat(whole.failing.elementSet()).contains("Holds");
+    }
+
     private void assertEachKindIsOftenDecided() {
         for (String kind : List.of("InvariantHolds", "NoDeadlock", "NoLostEvent", "NoTimeLock", "Holds", "LeadsTo")) {
             assertThat(ladder.proved.count(kind))

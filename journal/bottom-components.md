@@ -58,6 +58,26 @@ About 3,500 random models and mutants were compared with the plain definitions w
 Of 71 mistakes that I built in, one for each side condition, the tests catch 69. The other two may change no verdict, and their conditions stay since the argument needs them:
 that no `anytime` window can close where a clock is taken to have stopped, and that a token's arrival restarts a clock.
 
+## The second reading
+
+A tester that is a model read the 15 rules, and compared the prover with the plain definitions on models from generators of its own.
+
+| Models | Count | Passes | False claims | False passes |
+|---|---|---|---|---|
+| Weights, inhibitors, cascades, urgent switches, both firings and timings | 31,927 | 541,889 | 1,279,188 | 0 |
+| Dense windows and kept clocks, before the fix | About 2,500 | Not counted | Not counted | 2 |
+| The same, after the fix | 13,270 | 291,929 | 467,052 | 0 |
+
+**It found one false pass,** which also showed on the command: a switch kept a clock that was already past the moment at which the target mode meets its deadline. That is mended in a85801f6.
+Neither my generators nor its first had hit that shape. It found none in 5,615 larger models against walks, nor in 66 small plants and their mutants.
+It did not count by rule, and did not try IEC controllers, PNML, weights near 2^31 or a cluster.
+
+It also built in twelve mistakes, and the tests missed six. Five let a fact that rests on times serve a mode or a stored revision that only looks alike, or took a lost event as kept. One mixed up a mode's places with the line's.
+`BottomPremisesTest` now has a test for each, which fails with that mistake.
+
+A further model checked two tests that I had changed to run without this proof, `LadderRuns` and `aRowWithOneBasicStationIsLive`. They ask as much of the covers as before.
+But no test was left that ran the whole ladder, with this proof in it, on random lines. `RandomProofsTest.withTheBottomComponentsAllThatIsProvedHolds` does that now.
+
 ## What still stands in the way
 
 - **Timing between stations.** The last user of an arbiter with fixed priorities, or the third machine behind a dispatcher that takes the first free one, is served only because the others are slow. At the top level a restart of the line proves it, with a run that a walk has seen. A local `live` goes to the games.

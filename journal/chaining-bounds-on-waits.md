@@ -1,7 +1,7 @@
 # Chaining bounds on waits
 
 A model wrote this, and other models wrote the plants. Times are processor seconds of single runs on a machine with a load of 30 to 90, so the verdicts say more.
-No second reader had seen these rules when it was written.
+A tester, also a model, has since read the rules: see [the second reading](#the-second-reading).
 
 ## The problem
 
@@ -47,6 +47,17 @@ The factory's waits are proved before any of this is tried. Three faulty revisio
 `ChainedBoundsTest` tries only these slices, against the plain definitions. On 1,200 random chains, 2,265 bounds came from limits, 1,806 of them exact and none too low. On 900 random arbiters none was too low.
 I removed 32 side conditions, one at a time, and a test failed for 29. For three I found no model: no limits beside a loop of urgent switches, no bound for later stays that came to need the excuse,
 and a turn that begins exactly at the least pause. `RegroupedWaitsTest` gets the same bounds from basic, composite, mixed and flat stations, in shuffled orders.
+
+## The second reading
+
+A tester that is a model read each new rule, and compared small models with the plain definitions: 14,169 on these slices alone, 1,050 through the whole ladder with claims that are too tight by one,
+and 200 edited lines on the command, with a warm store against a count. It found no false pass and no bound too low. Among the bounds, 7,321 came from limits on stays and 1,547 from turns. Most other rules were not counted apart.
+
+- It found one crash, of the proof that time goes on, at a gate without places. That is mended in 1e1a0315.
+- It found [regions of lemmas that had grown too large](bugs/lemma-regions-grow-without-limit.md).
+- The three side conditions without a test are right by its reading. Step triggers over several stations, and their `after`, were only read.
+- It tried no mutants of the plants, and no covers so large that a slice must be coarsened.
+- Still open: on one small model, false waits repeat thousands of small searches, which takes 50 s or more in the comparison.
 
 ## What still stands in the way
 

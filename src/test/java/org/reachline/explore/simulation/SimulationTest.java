@@ -77,6 +77,7 @@ class SimulationTest {
                 .toList();
         LoggerFactory.getLogger(SimulationTest.class).info("Of {} runs: {}", SEEDS, reached);
         assertThat(failures).as("%d seeds failed", failures.size()).isEmpty();
+        reached.addAll(spillingOfFurtherRuns());
 
         if (SEEDS >= 100) {
             LEAST_PERCENT.forEach((feature, percent) ->
@@ -86,8 +87,8 @@ class SimulationTest {
         }
     }
 
-    @Test
-    void furtherRunsThatAreShortOfMemoryAreRightToo() {
+    /** Only a fifth of the runs are short of memory, and a third of those spill on several nodes. So further ones count towards that. */
+    private static Multiset<Coverage.Feature> spillingOfFurtherRuns() {
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
         assertThat(LongStream.range(FIRST_SEED + SEEDS, FIRST_SEED + SEEDS + SEEDS / 2)
                         .parallel()
@@ -95,6 +96,11 @@ class SimulationTest {
                         .mapToObj(seed -> failureOf(seed, reached))
                         .flatMap(Optional::stream))
                 .isEmpty();
+        reached.retainAll(List.of(
+                Coverage.Feature.SPILLED,
+                Coverage.Feature.MOVED_SPILLED_SHARDS,
+                Coverage.Feature.SAVED_SPILLED_SHARDS));
+        return reached;
     }
 
     @Test

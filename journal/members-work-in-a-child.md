@@ -65,5 +65,5 @@ The script `review-one-job-stalls-shielded-catalog` kills whole members in place
 | Test | Change |
 |---|---|
 | `theLeaderOfALargeClusterTakesNoTaskHoweverMuchWaits`, `aNewTaskTakesCoresFromARunningGroupWhichGetsThemBack`, `aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup`, `aGroupWhoseLinksFailAgainAndAgainIsHalved` | As before the shield: one job, 99 cores, eight nodes and 30 million states, 16 nodes |
-| `aGroupGivesUpItsNodesWhileItsFirstComposes` | It has 26 nodes, and expects all but the leader to be used. On the original 20, and on 22, the second group grows to 16 and stays there, since `Hysteresis` makes no move for less than half more. Why it got past 16 under the shield was not found out. |
+| `aGroupGivesUpItsNodesWhileItsFirstComposes` | It has 26 nodes, and expects all but the leader to be used. On the original 20, and on 22, the second group grows to 16 and stays there, since `Hysteresis` makes no move for less than half more. Why it got past 16 under the shield was not found out. A tester judged that weaker, so the original 20 is back as `theNextGroupTakesThemAllThoughThatIsASmallStep`, which is expected to fail. |
 | The two of `tasksThatDoNotFitSideBySide...`, and two rows of `aSearchWithManyStatesIsNotStoppedForAShortSlowSpell` | Two nodes fewer, so that the job has as many as it had |

@@ -20,6 +20,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.store.Cbor;
+import org.reachline.testing.KnownIssue;
 
 /** How the deciders' tasks are scheduled. Each takes 15 s of one core, and all times are simulated. */
 class DecidingTasksTest {
@@ -82,6 +83,19 @@ class DecidingTasksTest {
         assertThat(cluster.attempts).hasSize(1);
         cluster.time.pass(120_000);
         assertThat(reply).isCompleted();
+    }
+
+    @Test
+    @KnownIssue(because = "a count has its first minute however hopeless it is", failsWith = "the proofs' verdicts")
+    void aHopelessCountDoesNotHoldUpItsVerdicts() {
+        Simulation cluster = deciding(1, 1);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 1_000_000, 1)));
+        cluster.time.pass(2_000);
+        CompletableFuture<LeaderOrder.Reply> reply = askForDeciders(cluster);
+
+        cluster.time.pass(55_000);
+
+        assertThat(reply).as("the proofs' verdicts").isCompleted();
     }
 
     @Test

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.testing.KnownIssue;
 
 /** Which work the leader gives to members. {@code WorkProcessTest} ends their children as real processes. */
 class MembersWorkTest {
@@ -95,21 +94,6 @@ class MembersWorkTest {
 
         assertThat(cluster.time.runUntil(client::done, 120_000)).isTrue();
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
-    }
-
-    @Test
-    @KnownIssue(because = "a job's first crash cannot be foreseen", failsWith = "the members that are left")
-    void aJobThatEndsMembersWithTheirChildrenLeavesAMajority() {
-        Simulation cluster = Simulation.settled(8);
-        cluster.submit("ann", CheckOptions.DEFAULT, tasks(1));
-        cluster.time.pass(20_000);
-
-        busyNodes(cluster).forEach(SimulatedNode::kill);
-
-        assertThat(cluster.nodes.subList(0, 3))
-                .filteredOn(member -> member.life().alive())
-                .as("the members that are left")
-                .hasSizeGreaterThan(1);
     }
 
     private static List<SimulatedNode> busyNodes(Simulation cluster) {

@@ -73,16 +73,27 @@ class SchedulingTest {
     /** The leader of so many nodes takes no task. */
     @Test
     void aGroupGivesUpItsNodesWhileItsFirstComposes() {
-        Simulation cluster = Simulation.settled(26);
+        assertASearchTakesOverFromAComposition(26, 25);
+    }
+
+    @Test
+    @KnownIssue(because = "no group moves to grow by less than half", failsWith = "the cores of both")
+    void theNextGroupTakesThemAllThoughThatIsASmallStep() {
+        assertASearchTakesOverFromAComposition(20, 20);
+    }
+
+    private static void assertASearchTakesOverFromAComposition(int nodes, int working) {
+        Simulation cluster = Simulation.settled(nodes);
         Estimate searchedBefore = new Estimate(500_000, 100);
         cluster.submit("ann", NO_REUSE, List.of(new SimulatedTask(0, 0, 60_000, 1, 1, searchedBefore, true)));
         cluster.time.pass(1_000);
-        assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(25);
+        assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(working);
         cluster.submit("bob", NO_REUSE, tasks(1, 1, 1e9));
         cluster.time.pass(8_000);
         assertThat(cluster.attempts)
                 .extracting(attempt -> attempt.group.cores())
-                .containsExactly(1, 24);
+                .as("the cores of both")
+                .containsExactly(1, working - 1);
     }
 
     @Test
@@ -257,9 +268,11 @@ class SchedulingTest {
         assertThat(quick.tookMillis()).isLessThan(1_000);
     }
 
-    @Test
-    void aShortJobPassesCompositionsOfManyOwnersAndEachOwnerLosesOneTrialAtMost() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aShortJobPassesCompositionsOfManyOwnersAndEachOwnerLosesOneTrialAtMost(boolean hasRoomToPark) {
         Simulation cluster = Simulation.settled(5);
+        cluster.hasRoomToPark = hasRoomToPark;
         int owners = 100;
         for (int job = 0; job < 3 * owners; job++) {
             cluster.submit("owner-" + job % owners, NO_REUSE, List.of(SimulatedTask.composition(job, 1_000)));

@@ -54,7 +54,9 @@ final class SimulatedEngine implements Engine {
         }
         CompletableFuture<Void> read = new CompletableFuture<>();
         life.read(() -> {
-            requests.weigh(life.node().fitsOnlyAlone.contains(job.model()) ? 2 * ROOM_BYTES : 1, ROOM_BYTES);
+            boolean heavy = life.node().fitsOnlyAlone.contains(job.model())
+                    || life.node().heavy.contains(job.model());
+            requests.weigh(heavy ? 2 * ROOM_BYTES : 1, ROOM_BYTES);
             read.complete(null);
         });
         CompletableFuture<JobEnding> ending = read.thenCompose(_ -> pursue(job, requests));

@@ -60,6 +60,9 @@ final class SimulatedNode {
     /** Those that fit only while it drives no other. */
     final Set<String> fitsOnlyAlone = new HashSet<>();
 
+    /** Those that weigh as much, but do not fill the heap. */
+    final Set<String> heavy = new HashSet<>();
+
     /** The models of the drivers that it has started, and that have not ended. */
     final List<String> driven = new ArrayList<>();
 

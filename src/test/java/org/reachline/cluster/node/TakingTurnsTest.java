@@ -16,6 +16,7 @@ import org.reachline.decide.Decisions;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.VerdictsSoFar;
+import org.reachline.testing.KnownIssue;
 
 /** Work that gains nothing comes after untried work, whatever it is doing. All times are simulated. */
 class TakingTurnsTest {
@@ -25,12 +26,23 @@ class TakingTurnsTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void everyRevisionOfAHopelessNightIsTriedEarly(boolean hasRoomToPark) {
+        assertAllAreTriedEarly(VERDICTS, hasRoomToPark);
+    }
+
+    @Test
+    @KnownIssue(because = "a job with a time limit keeps its seat", failsWith = "the revisions that were tried")
+    void soIsEveryOneWithALongTimeLimit() {
+        assertAllAreTriedEarly(VERDICTS.within(HOUR_MILLIS), true);
+    }
+
+    private static void assertAllAreTriedEarly(CheckOptions options, boolean hasRoomToPark) {
         Simulation cluster = deciding(2, 2);
         cluster.hasRoomToPark = hasRoomToPark;
-        IntStream.range(0, 150).forEach(id -> cluster.submit("ada", VERDICTS, List.of(proof(id, 100_000))));
+        IntStream.range(0, 150).forEach(id -> cluster.submit("ada", options, List.of(proof(id, 100_000))));
         cluster.time.pass(150 * 10_000 / 4);
 
         assertThat(cluster.attempts.stream().map(attempt -> attempt.task.id()).distinct())
+                .as("the revisions that were tried")
                 .hasSize(150);
     }
 
@@ -74,6 +86,25 @@ class TakingTurnsTest {
         SimulatedClient dear = cluster.submit("ada", VERDICTS, List.of(proof(3, 100)));
 
         assertThat(cluster.time.runUntil(dear::done, HOUR_MILLIS)).isTrue();
+    }
+
+    @Test
+    @KnownIssue(because = "a node keeps spare room only for owners with no model there", failsWith = "the third owner")
+    void twoOwnersWithHeavyModelsKeepNoLargeModelOfAThirdOut() {
+        Simulation cluster = deciding(1, 4);
+        cluster.submit("cem", VERDICTS.within(HOUR_MILLIS), List.of(proof(0, 100_000)));
+        for (int id = 1; id <= 2; id++) {
+            cluster.nodes.getFirst().heavy.add("job-" + id);
+            cluster.submit("owner-" + id, VERDICTS.within(HOUR_MILLIS), List.of(proof(id, 100_000)));
+        }
+        cluster.time.pass(10_000);
+        // A small file would get an express seat.
+        cluster.paddingBytes = 1 << 20;
+        SimulatedClient third = cluster.submit("cem", VERDICTS, List.of(proof(3, 1)));
+
+        assertThat(cluster.time.runUntil(third::done, 60_000))
+                .as("the third owner is served")
+                .isTrue();
     }
 
     @Test

@@ -67,6 +67,14 @@ class AllocatorTest {
     }
 
     @Test
+    void norBecauseTheOthersHaveNotHadTheirTurns() {
+        Demand waiter = demand("bob", true, 2_000, Progress.NONE, 0, 2_000, 2_000);
+        Demand other = demand("ann", true, 40_000, new Progress(0, 0, Phase.COMPOSING, 0, 1, 0), 1, 100, 100);
+        assertThat(allocate(4, searching("ann", 1_000, 1), other, other, other, waiter))
+                .containsExactly(1, 1, 1, 1, 0);
+    }
+
+    @Test
     void ownersTakeTurns() {
         List<Demand> demands = new ArrayList<>(Collections.nCopies(20, waiting("ann", 5)));
         demands.add(waiting("bob", 6));

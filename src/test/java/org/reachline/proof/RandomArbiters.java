@@ -17,13 +17,7 @@ final class RandomArbiters {
     }
 
     static String text(long seed) {
-        Dice dice = new Dice(seed);
-        while (true) {
-            String text = new RandomArbiters(dice).line();
-            if (RandomStationLines.isUsable(text, MOST_STATES)) {
-                return text;
-            }
-        }
+        return RandomStationLines.firstUsable(seed, MOST_STATES, dice -> new RandomArbiters(dice).line());
     }
 
     private String line() {

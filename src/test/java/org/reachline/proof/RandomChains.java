@@ -41,13 +41,7 @@ final class RandomChains {
     }
 
     static String text(long seed) {
-        Dice dice = new Dice(seed);
-        while (true) {
-            String text = new RandomChains(dice).line();
-            if (RandomStationLines.isUsable(text, MOST_STATES)) {
-                return text;
-            }
-        }
+        return RandomStationLines.firstUsable(seed, MOST_STATES, dice -> new RandomChains(dice).line());
     }
 
     private String line() {

@@ -50,13 +50,7 @@ final class RandomForks {
     }
 
     static String text(long seed) {
-        Dice dice = new Dice(seed);
-        while (true) {
-            String text = new RandomForks(dice).line();
-            if (RandomStationLines.isUsable(text, MOST_STATES)) {
-                return text;
-            }
-        }
+        return RandomStationLines.firstUsable(seed, MOST_STATES, dice -> new RandomForks(dice).line());
     }
 
     private String line() {

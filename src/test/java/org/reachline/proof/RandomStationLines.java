@@ -3,9 +3,11 @@ package org.reachline.proof;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.Task;
@@ -48,6 +50,14 @@ public final class RandomStationLines {
                 return usable.get();
             }
         }
+    }
+
+    static String firstUsable(long seed, int mostStates, Function<Dice, String> lines) {
+        Dice dice = new Dice(seed);
+        return Stream.generate(() -> lines.apply(dice))
+                .filter(text -> isUsable(text, mostStates))
+                .findFirst()
+                .orElseThrow();
     }
 
     static boolean isUsable(String text) {

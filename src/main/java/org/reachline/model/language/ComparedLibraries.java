@@ -47,8 +47,7 @@ public final class ComparedLibraries {
         for (Path revision : revisions) {
             Checkouts pair = Checkouts.of(old, revision);
             checkArgument(
-                    contents(Sources.collect(old, librariesOf(pair, others)))
-                                    .equals(contents(first))
+                    contents(Sources.collect(old, librariesOf(pair, others))).equals(contents(first))
                             && !areHidden(librariesOf(pair, Set.of(pair.other())), first),
                     "%s gets other types beside %s than beside the other revisions; compare that one in a command of its own",
                     old,

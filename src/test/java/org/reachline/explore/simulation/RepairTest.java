@@ -871,7 +871,9 @@ class RepairTest {
                 search.goOn();
                 search.finish();
 
-                assertThat(search.world.coverage.restoredShards.getOrDefault(2L, readable))
+                // An attempt that loads files without a repair has resumed the whole checkpoint.
+                int withoutRepair = search.world.coverage.loadSteps.containsKey(2L) ? ShardMap.SHARDS : 0;
+                assertThat(search.world.coverage.restoredShards.getOrDefault(2L, withoutRepair))
                         .as("the loaded shards of seed %d", seed)
                         .isGreaterThanOrEqualTo(readable);
                 partly += readable > 0

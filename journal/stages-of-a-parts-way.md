@@ -34,6 +34,14 @@ and not beside it. So the stages next to the response watch the response itself.
 
 A takt tries stages before the growing slices, which spent 7 s in vain on the hall. Other waits try them afterwards. All this begins in the third pass, which a clean factory never reaches.
 
+## The plants, cold, with `--verdicts-only --threads 1`
+
+| Plant | Result |
+|---|---|
+| The hall | Wholly decided in 29 s, with 51 processor seconds. The compiler's threads ran beside the one. |
+| The dairy | The takt holds in all 15 modes. Other verdicts are still open at a limit of 300 s, so the target of 60 s is missed by far. Its first two passes alone take over two minutes. |
+| The SMT line | Not run again at full size. With one product its takt stays open. |
+
 ## Checks
 
 `StagesTest` tries only this rule, against the plain definitions, on `RandomForks` and the older generators. On 1,250 forks, 2,653 bounds came from stages, and none was too low.
@@ -47,3 +55,4 @@ A takt tries stages before the growing slices, which spent 7 s in vain on the ha
 | A takt in front of the SMT line's robot, which I tried as a variant | The stage next to the response must bound the blocked line behind it, and that has parallel fixtures. Stages follow parts, not the room for them. |
 | `runs_empty` and `runs_dry` | The response is a state, and many parts must leave. A lead time for each of 16 boards is over twice the limit. |
 | The dairy's `milk_moves_on` | As before, it needs a limit on several stays together. |
+| The dairy's `chemicals_contained` | It is an invariant over all circuits, and their slice is too large. |

@@ -369,17 +369,21 @@ class DecidingDriverTest {
         assertThat(Defects.drain()).hasSize(1);
     }
 
-    @Test
-    void aRunThatContradictsACountStandsAndNothingPasses() {
+    private static TaskRunner countingAllAsHolding() {
         ScriptedRunner counts = new ScriptedRunner(
                 0,
                 task -> ExchangedClaimsTest.judged(task)
                         .withVerdicts(Lists.transform(task.claims(), _ -> new Verdict(true, BigInteger.TEN, null))));
-        TaskRunner wrong = (task, options) -> {
+        return (task, options) -> {
             TaskRun run = counts.start(task, options);
             counts.answerAll(_ -> true);
             return run;
         };
+    }
+
+    @Test
+    void aRunThatContradictsACountStandsAndNothingPasses() {
+        TaskRunner wrong = countingAllAsHolding();
 
         Result.Decided result =
                 (Result.Decided) start(LATE, VERDICTS_ONLY, Duration.ofDays(1), Store.NONE, wrong, LATE_RUN)
@@ -393,15 +397,7 @@ class DecidingDriverTest {
 
     @Test
     void aCountThatARunHasContradictedNeverPassesItsModelAgain() {
-        ScriptedRunner counts = new ScriptedRunner(
-                0,
-                task -> ExchangedClaimsTest.judged(task)
-                        .withVerdicts(Lists.transform(task.claims(), _ -> new Verdict(true, BigInteger.TEN, null))));
-        TaskRunner wrong = (task, options) -> {
-            TaskRun run = counts.start(task, options);
-            counts.answerAll(_ -> true);
-            return run;
-        };
+        TaskRunner wrong = countingAllAsHolding();
         var _ = start(LATE, VERDICTS_ONLY, Duration.ofDays(1), store, wrong, LATE_RUN)
                 .result()
                 .join();

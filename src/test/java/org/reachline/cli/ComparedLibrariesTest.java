@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.testing.KnownIssue;
 
 /** Each of two models that are compared is read with its own types. The revision's type counts too far. */
 final class ComparedLibrariesTest {
@@ -201,6 +202,35 @@ final class ComparedLibrariesTest {
         assertThat(compare(2, "new/control", "old/plc", "new/types vendor")).contains("cannot tell");
         assertThat(compare(1, "new/control", "old/plc", "new/types old/types vendor"))
                 .contains("NEW: Line.fits");
+    }
+
+    @Test
+    void aMovedModelsHiddenLibraryIsARival() throws IOException {
+        writeType("old/.deps/types", 3);
+        writeType("new/.deps/types", 6);
+
+        assertThat(compare(2, "new/control", "old/plc", "new/.deps/types")).contains("cannot tell");
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a hidden folder is searched only under the library's own path",
+            failsWith = "expected: 2 but was: 0")
+    void soIsOneThatWasAlsoRenamed() throws IOException {
+        writeType("old/.deps/blocks", 3);
+        writeType("new/.deps/types", 6);
+
+        assertThat(compare(2, "new/control", "old/plc", "new/.deps/types")).contains("cannot tell");
+    }
+
+    @Test
+    @KnownIssue(because = "any namesake around the checkout is a rival", failsWith = "expected: 0 but was: 2")
+    void anotherRevisionsOverrideIsNoRival() throws IOException {
+        writeType("vendor", 3);
+        writeType("night/r2/plc", 2);
+        var _ = writeModel("night/r2/plc");
+
+        assertThat(compare(0, "night/r1/plc", "release/plc", "vendor")).contains("nothing new");
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -74,6 +75,12 @@ final class TypeRivals {
                 .flatMap(place -> place.get(name).stream())
                 .filter(counts)
                 .toList());
+        if (isOthers(file)) {
+            surroundings(side)
+                    .flatMap(folder -> copiesIn(folder, file))
+                    .filter(counts.and(rival -> !isOthers(rival)))
+                    .forEach(rivals::add);
+        }
         // The other model may lie in a subfolder of this one's project.
         if (rivals.isEmpty()
                 && (side < 0 || usesOthersLibrary())
@@ -95,6 +102,14 @@ final class TypeRivals {
                     .ifPresent(rivals::addAll);
         }
         return rivals;
+    }
+
+    /** Looks under each end of a file's path. A listing passes over hidden folders, and ends early in a large one. */
+    private static Stream<Path> copiesIn(Path folder, Path file) {
+        return Checkouts.spellings(file)
+                .flatMap(path -> IntStream.range(0, path.getNameCount())
+                        .mapToObj(start -> folder.resolve(path.subpath(start, path.getNameCount()))))
+                .filter(Files::isRegularFile);
     }
 
     private boolean usesOthersLibrary() {

@@ -52,6 +52,8 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [Nights with properties: where they stand](nights-with-properties.md)
 - [What unseen nights met](unseen-nights.md)
+- [Nights on plants that nobody tuned on](nights-on-new-plants.md)
+- [Counting a line in milliseconds with all its properties](counting-with-properties.md)
 - [Searching backwards](searching-backwards.md)
 - [All properties for two counts, by exploration](cones-and-module-proofs.md)
 - [Judging a line without its clocks](judging-without-clocks.md)

@@ -21,3 +21,15 @@ I expected `live` to be the cost. **That was wrong.** Half of the judging was th
 | Watching for lost events in the first search | The monitors have steps of their own, so the counts would differ. |
 | Leaving proved properties unjudged | A running task takes verdicts only from runs of the same task, and stores them as counted. A wrong proof would outlive its generation there. |
 | Guessing a shortest time from the property's own bounds | Composition makes a layer for each unit up to the time that is asked, so a high guess is dear. |
+
+## Measured
+
+That hall on one core of a quiet machine, old and new in turn, three times. The counts were equal. The builds also differ by other work, and the second change is not timed alone: on one core the proofs come too late for it.
+
+| Seconds | f9bc5889 | 70f6f3e4 |
+|---|---|---|
+| The count alone | 14.8, 16.3, 17.5 | 14.4, 15.8, 15.9 |
+| With all properties | 58.5, 60.4, 63.2 | 41.2, 44.5, 46.4 |
+| Ratio | 3.7 | 2.8 |
+
+No plant at hand showed the factor of 15, so I cannot say what that one now takes.

@@ -25,6 +25,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Bottom components: `live` without a search](bottom-components.md)
 - [Interfaces for other plants](interfaces-for-other-plants.md)
 - [Chaining bounds on waits](chaining-bounds-on-waits.md)
+- [The stages of a part's way](stages-of-a-parts-way.md)
 - [Reading the narrow interfaces and the sorted loops](reading-the-narrow-interfaces.md)
 - [Mutants for the late lemmas](mutants-for-the-late-lemmas.md)
 - [The cost of the proofs](the-cost-of-the-proofs.md)
@@ -60,6 +61,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Properties across tasks](properties-across-tasks.md)
 - [Sharing questions that are under way](sharing-questions.md)
 - [One way to schedule, to retry and to find memory](one-scheduler.md)
+- [All work takes turns](all-work-takes-turns.md)
 - [Properties by composition](composing-properties.md)
 - [A line with many modes, by composition](composing-modes.md)
 - [Steps, least times, fairness and local properties](requirements.md)
@@ -131,9 +133,11 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Three misses: the leader's thread, a lost leader and a stuttering node](three-misses-of-the-site.md)
 - [A quicker change of leader, and where a lost node's seconds go](a-quicker-change-of-leader.md)
 - [Mending a search](mending-a-search.md)
+- [A slow machine, and a lost one, on 64 machines](a-slow-machine.md)
 - [A lost machine costs a search its share](recovering-a-share.md)
 - [Scaling untimed searches](scaling-untimed-searches.md)
 - [Saving a composition](saving-a-composition.md)
+- [Bookmarks in a composition](bookmarks-in-a-composition.md)
 - [One composition on many cores](one-task-on-many-cores.md)
 - [Simulating the search, and keeping checkpoints](simulating-the-search.md)
 - [Separate machines](separate-machines.md)
@@ -169,6 +173,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Starting again without one member, and healing the members](restart-permits.md), and [why that was undone](waiting-is-the-default.md)
 - [Two builds in one cluster](rolling-upgrades.md)
 - [Keeping jobs off the catalog's majority](shielded-members.md)
+- [Members work in a child process](members-work-in-a-child.md)
 - [The factory night on separate machines](the-night-on-machines.md)
 - [Founding a new group, and merging every other copy](catalog-founding.md)
 - [Trying the merged catalog on real processes](trying-the-merged-catalog.md)
